@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -154,7 +155,7 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 		fmt.Sprintf("Duties\t%d submitted, %d signed for others to submit, %d missed",
 			v.Total.Submitted, v.Total.Signed, v.Total.Missed),
 		"Votes\t"+votesOf(v.OnChain.Votes),
-		"Proposals\t"+proposalsOf(v.OnChain.Proposals),
+		"Proposals\t"+proposalsOf(v.OnChain.Proposals)+sourcesOf(v.BlockSources),
 		"p50/p99 ms\t"+strings.Join(phases, ", "))
 	rows = append(rows, "Finality\t"+v.Finality.Text)
 	for i, node := range v.Beacons {
@@ -220,6 +221,17 @@ func proposalsOf(p tracker.Proposals) string {
 	return text + unjudged(p.Unjudged)
 }
 
+func sourcesOf(totals map[duty.PayloadSource]tracker.SourceTotal) (text string) {
+	for _, source := range duty.PayloadSources {
+		if total := totals[source]; total.Valued > 0 {
+			text += fmt.Sprintf("; %d %s (%d valued here, at %d gwei in all)", total.Blocks, source, total.Valued, total.Gwei)
+		} else if total.Blocks > 0 {
+			text += fmt.Sprintf("; %d %s", total.Blocks, source)
+		}
+	}
+	return text
+}
+
 func unjudged(n int) string {
 	if n == 0 {
 		return ""
@@ -249,6 +261,9 @@ func headline(d tracker.Duty) string {
 	line := fmt.Sprintf("slot %d, validator %d's %s: %s", d.Slot, d.Validator, d.Kind, d.Outcome)
 	if d.Reason != "" {
 		line += ", " + string(d.Reason)
+	}
+	if d.Payload != nil {
+		line += "; " + d.Payload.String()
 	}
 	for _, conduct := range tracker.Faults {
 		if ids := d.Culprits(conduct); ids != nil {

@@ -37,6 +37,8 @@ type TaskTrace struct {
 	Round      uint8 // 0 if we never joined
 
 	Opened, Fetched, Decided time.Duration
+
+	Earnings duty.Earnings // of a decided block
 }
 
 // MemberTrace is what a member did in a task.
@@ -144,6 +146,9 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 		return trace
 	}
 	trace.Trace = t.trace
+	if d.Kind == duty.KindProposal && t.value != nil {
+		t.trace.Earnings = duty.EarningsOf(t.value, t.whole(), t.own)
+	}
 	if t.value != nil && t.whole() == nil {
 		t.trace.Collecting = false // the block body never came, so the signature was not ours to submit
 	}

@@ -218,8 +218,22 @@ func (answer queryAnswer) checkBlocksSize() error {
 	return nil
 }
 
-// parseBlock reads Electra's blocks as Fulu's, which differ only in how many proofs a blob has.
 func parseBlock(answer queryAnswer) (duty.Value, error) {
+	value, err := readBlock(answer)
+	if err != nil {
+		return nil, err
+	}
+	switch gwei := gweiOf(answer.header.Get(payloadValueHeader)); block := value.(type) {
+	case *duty.Block:
+		block.PayloadGwei = gwei
+	case *duty.BlindedBlock:
+		block.PayloadGwei = gwei
+	}
+	return value, nil
+}
+
+// readBlock reads Electra's blocks as Fulu's, which differ only in how many proofs a blob has.
+func readBlock(answer queryAnswer) (duty.Value, error) {
 	if err := cmp.Or(answer.checkBlocksFork(), answer.checkBlocksSize()); err != nil {
 		return nil, err
 	}

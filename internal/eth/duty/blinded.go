@@ -16,6 +16,8 @@ type BlindedBlock struct {
 	block   *electra.BlindedBeaconBlock
 	outline BlockOutline
 	encoded []byte
+
+	PayloadGwei uint64 // as in a Block
 }
 
 // NewBlindedBlock takes what a beacon node gave as JSON.
@@ -51,7 +53,7 @@ func ParseBlindedBlock(ssz []byte) (*BlindedBlock, error) {
 	}
 	encoded := append([]byte(blindedMark), ssz...)
 	outline.nameBody(encoded)
-	return &BlindedBlock{b, outline, encoded}, nil
+	return &BlindedBlock{b, outline, encoded, UnknownGwei}, nil
 }
 
 // Spec returns the block, which must not be changed.

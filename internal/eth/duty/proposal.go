@@ -90,6 +90,8 @@ type Block struct {
 	contents *fulu.BlockContents
 	outline  BlockOutline
 	encoded  []byte
+
+	PayloadGwei uint64 // what our own node says that the payload pays, or UnknownGwei. It is no part of the value
 }
 
 // NewBlock wraps block contents, which must not be changed afterwards.
@@ -132,7 +134,7 @@ func newBlock(contents *fulu.BlockContents, encoded []byte) (*Block, error) {
 		return nil, fmt.Errorf("block: %w", err)
 	}
 	outline.nameBody(encoded)
-	return &Block{contents, outline, encoded}, nil
+	return &Block{contents, outline, encoded, UnknownGwei}, nil
 }
 
 // outlineOf returns a block's outline, but for the block body's size and digest.

@@ -25,6 +25,12 @@ func (d *Driver) BadSlots() uint64 { return d.badSlots.Load() }
 // settle gives the tracker the duties that are over, and logs one line for all the misses among them.
 func (d *Driver) settle(traces []engine.DutyTrace) {
 	missed, example := d.duties.Settle(traces)
+	for _, t := range traces {
+		if earnings := t.Trace.Earnings; earnings.Source != "" { // the log outlives the tracker
+			d.cfg.Log.Info(fmt.Sprintf("slot %d: the committee chose validator %d's block: %v",
+				t.Duty.Slot, t.Duty.Validator, tracker.PayloadOf(earnings)))
+		}
+	}
 	unsynced := func(t engine.DutyTrace) bool { return t.Unsynced }
 	if missed > 0 || d.duties.MayHaveAbsentees() || slices.ContainsFunc(traces, unsynced) {
 		d.cfg.OnSetback()

@@ -54,6 +54,7 @@ func (s Snapshot) writeMetrics(w io.Writer) {
 		"Lines of the log that were lost, because standard error did not take them.")(s.LogLinesDropped)
 	e.duties(totals)
 	e.onChain(totals.OnChain)
+	e.blockSources(totals)
 	e.phases(totals)
 	e.peers(s.Status, r.peers, totals)
 	e.beacons(s.Status)
@@ -167,6 +168,22 @@ func (e exposition) onChain(c tracker.OnChain) {
 	proposals(c.Proposals.Included, "outcome", "included")
 	proposals(c.Proposals.Missed, "outcome", "missed")
 	proposals(c.Proposals.Unjudged, "outcome", "unjudged")
+}
+
+func (e exposition) blockSources(totals tracker.Totals) {
+	blocks := e.Family("splitkey_blocks_total", "Our validators' included blocks, by the source of the payload.")
+	for _, source := range duty.PayloadSources {
+		blocks(totals.Sources[source].Blocks, "source", string(source))
+	}
+	valued := e.Family("splitkey_blocks_valued_total",
+		"Included blocks whose value we know: every bid, and each payload that our own beacon node had too.")
+	for _, source := range duty.PayloadSources {
+		valued(totals.Sources[source].Valued, "source", string(source))
+	}
+	value := e.Family("splitkey_block_value_gwei_total", "What the valued blocks promised to their fee recipients.")
+	for _, source := range duty.PayloadSources {
+		value(totals.Sources[source].Gwei, "source", string(source))
+	}
 }
 
 func (e exposition) phases(totals tracker.Totals) {

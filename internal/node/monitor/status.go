@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/keeper"
@@ -34,6 +35,11 @@ type Status struct {
 	Total     tracker.Tally   `json:"total"`                     // of duties, since the start
 	OnChain   tracker.OnChain `json:"on_chain"`                  // since the start
 	FileLimit uint64          `json:"file_limit"`
+
+	// BlockSources counts the included blocks since the start, by the source of their payloads.
+	BlockSources map[duty.PayloadSource]tracker.SourceTotal `json:"block_sources"`
+	// LatestProposals has the last 32 since the start, the newest first.
+	LatestProposals []tracker.Proposal `json:"latest_proposals"`
 
 	Stamps keeper.Status `json:"stamps"` // what can prove its next start
 

@@ -36,7 +36,7 @@ type Proposals struct {
 // pending is what waits for the chain's verdict.
 type pending struct {
 	votes     map[duty.Attestation]int // how many validators cast each vote
-	proposals []duty.Duty
+	proposals []*Proposal
 }
 
 // Released notes the votes among the signer's results.
@@ -59,9 +59,12 @@ func (t *Tracker) giveUpBefore(slot duty.Slot) {
 			delete(t.pending.votes, vote)
 		}
 	}
-	before := len(t.pending.proposals)
-	t.pending.proposals = slices.DeleteFunc(t.pending.proposals, func(d duty.Duty) bool { return d.Slot < slot })
-	t.totals.OnChain.Proposals.Unjudged += before - len(t.pending.proposals)
+	t.pending.proposals = slices.DeleteFunc(t.pending.proposals, func(p *Proposal) bool {
+		if p.Slot < slot {
+			t.totals.judgeProposal(p, FateUnjudged)
+		}
+		return p.Fate != FatePending
+	})
 }
 
 // WantsChain returns the first slot of the chain that JudgeByChain needs, if anything can be judged in the slot now.
@@ -111,21 +114,20 @@ func (t *Tracker) JudgeByChain(blocks []beacon.Header) (missed []duty.Duty) {
 		}
 	}
 
-	proposals := &t.totals.OnChain.Proposals
-	var waiting []duty.Duty
-	for _, d := range t.pending.proposals {
-		if !covers(d.Slot, d.Slot) {
-			waiting = append(waiting, d)
+	var waiting []*Proposal
+	for _, p := range t.pending.proposals {
+		if !covers(p.Slot, p.Slot) {
+			waiting = append(waiting, p)
 			continue
 		}
-		switch block := lastUpTo(d.Slot); {
-		case block.Slot != d.Slot:
-			proposals.Missed++
-			missed = append(missed, d)
-		case block.Proposer == d.Validator:
-			proposals.Included++
+		switch block := lastUpTo(p.Slot); {
+		case block.Slot != p.Slot:
+			t.totals.judgeProposal(p, FateMissed)
+			missed = append(missed, duty.Duty{Kind: duty.KindProposal, Slot: p.Slot, Validator: p.Validator})
+		case block.Proposer == p.Validator:
+			t.totals.judgeProposal(p, FateIncluded)
 		default:
-			proposals.Unjudged++
+			t.totals.judgeProposal(p, FateUnjudged)
 		}
 	}
 	t.pending.proposals = waiting

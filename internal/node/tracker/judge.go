@@ -192,6 +192,9 @@ func (e *entry) view() Duty {
 		Slot: e.Duty.Slot, Kind: e.Duty.Kind.String(), Validator: e.Duty.Validator,
 		Outcome: e.outcome(), Reason: e.reason, DueMS: millis(e.due), Round: int(e.Trace.Round),
 	}
+	if e.Trace.Earnings.Source != "" {
+		d.Payload = new(PayloadOf(e.Trace.Earnings))
+	}
 	if _, err := e.explain(); err != nil {
 		d.Detail = fmt.Sprintf("%.*v", longestDetail, err)
 	}

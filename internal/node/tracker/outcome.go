@@ -63,6 +63,7 @@ type Duty struct {
 	Round     int                 `json:"round"` // of consensus; 0 if we never joined
 	Steps     []Step              `json:"steps"`
 	Members   []Member            `json:"members"`
+	Payload   *Payload            `json:"payload,omitempty"` // of a decided block
 }
 
 // Step is the time that a duty spent in a phase.

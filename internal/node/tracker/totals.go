@@ -33,6 +33,7 @@ type Totals struct {
 	Conducts map[Conduct]int        // of other members, in attestations, and their lies in any duty
 	Phases   [len(Phases)]Histogram // of attestations
 	OnChain  OnChain
+	Sources  map[duty.PayloadSource]SourceTotal
 }
 
 // Done counts the duties in which we did our part.
@@ -84,5 +85,6 @@ func (t *Tracker) Totals() Totals {
 	totals.Reasons = maps.Clone(totals.Reasons)
 	totals.Endings = maps.Clone(totals.Endings)
 	totals.Conducts = maps.Clone(totals.Conducts)
+	totals.Sources = maps.Clone(totals.Sources)
 	return totals
 }

@@ -28,6 +28,7 @@ type Tracker struct {
 	slots      []Slot
 	recent     []*entry
 	misses     []*entry
+	proposals  []*Proposal
 	totals     Totals
 	peers      peerHistory
 	disputes   setbacks
@@ -45,7 +46,7 @@ func New(self cluster.OperatorID, chain *duty.Chain) *Tracker {
 		disputes:   setbacks{},
 		droughts:   setbacks{},
 		rebuffs:    setbacks{},
-		totals:     Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}},
+		totals:     Totals{Endings: map[Ending]int{}, Conducts: map[Conduct]int{}, Sources: map[duty.PayloadSource]SourceTotal{}},
 		pending:    pending{votes: map[duty.Attestation]int{}},
 	}
 }
@@ -107,7 +108,7 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 		t.peers.add(e, t.chain.EpochOf(latest))
 		t.noteSetbacks(e)
 		if a.Duty.Kind == duty.KindProposal {
-			t.pending.proposals = append(t.pending.proposals, a.Duty)
+			t.noteProposal(e)
 		}
 	}
 	t.giveUpBefore(latest - min(latest, keptSlots))

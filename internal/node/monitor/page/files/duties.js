@@ -58,6 +58,7 @@ export function showDuty(o, duty, others, absent) {
     el("div.spread", el("h3", `Validator ${duty.validator}'s ${duty.kind}, slot ${duty.slot}`), tag(missed ? "bad" : "good", duty.outcome)),
     el("p.note", missed && `${sentence(advice.meaning)}. `, duty.detail && [el("code", duty.detail), ". "],
       duty.outcome === "signed" && "We released our partial; other members collect. ",
+      duty.payload && `Its payload's source is ${duty.payload.source}${duty.payload.value_gwei === null ? "" : `, and its value ${count(duty.payload.value_gwei)} gwei`}. `,
       `Due at ${ms(duty.due_ms)}`, duty.round > 1 && `; consensus reached round ${duty.round}`, "."),
     duty.steps.length > 0 && table("table.gantt", [["th", "Phase"], ["th", `0 to ${ms(end)}`], ["th.number", "Took"]], duty.steps.map(step => [
       phase(step.phase), track(span(step.unfinished ? "bad" : step.phase === "wait" ? "idle" : "data", step.from_ms, step.to_ms, end)),
