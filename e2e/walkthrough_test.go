@@ -60,7 +60,7 @@ func poolsParts(t *testing.T) (parts struct{ keys, replacing, seating, mending, 
 	}
 	parts.keys = upTo("Replace an operator")
 	parts.replacing = upTo("Change a committee's size")
-	parts.seating = upTo("Let committees mend themselves")
+	parts.seating = upTo("Auto-replace")
 	parts.mending = upTo("Change the fee recipient")
 	parts.stake = rest
 	return parts

@@ -42,6 +42,7 @@ func soakCommand() *cobra.Command {
 	flags.Uint64Var(&s.first, "first", 0, "run so many seeds from the start of every range")
 	flags.DurationVar(&s.length, "for", 0, "begin no more seeds after this long, such as 10m")
 	flags.IntVar(&s.cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
+	flags.Lookup("cores").DefValue = "all" // so that the help is the same on every machine
 	flags.IntVar(&s.failures, "failures", 1, "stop after this many seeds have failed")
 	flags.StringVar(&s.check, "check", "", fmt.Sprint("heed only one of ", sim.Checks))
 	// Shows how a seed fails. Off, since it prints much, and runs only one. Turn it on for a seed that has failed. Its

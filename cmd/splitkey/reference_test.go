@@ -3,11 +3,13 @@ package main
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/cmd/internal/poolcli"
 	"github.com/splitkey/splitkey/internal/lab/reference"
 )
 
 func TestReferenceOfCommands(t *testing.T) {
+	t.Setenv(cli.DirVariable, "") // it would show as the default of --dir
 	root := commandWith(&options{})
 	for _, c := range root.Commands() {
 		if c.Name() == "pool" { // it only hands over to the pool's program
