@@ -167,3 +167,12 @@ func TestAValidatorWithNoPoolIsNeverCleared(t *testing.T) {
 		t.Errorf("cleared with no pool: %v; with one: %v", g.Cleared(orphan), g.Cleared(g.validator))
 	}
 }
+
+func TestAHaltOutlivesAStart(t *testing.T) {
+	g := newGuardRig(t)
+	g.SetView(tidewell, slashing.View{Halted: map[cluster.GenerationID]bool{g.validator.GenerationID(): true}})
+	g.Close()
+	if g.Clear(g.validator); g.Cleared(g.validator) {
+		t.Error("a vouch has cleared a halted key")
+	}
+}

@@ -71,7 +71,9 @@ func (h *history) play(restoresHonest bool) {
 		if age := h.random.IntN(len(h.images[0])); restoresHonest && h.random.IntN(3) == 0 {
 			h.restoreAll(age)
 		}
-		h.restart()
+		if h.restart(); restoresHonest && h.random.IntN(3) == 0 {
+			h.tearBeforePledges()
+		}
 	}
 	signed := map[manifest.Digest]bool{}
 	for seat, digests := range h.pledged {
@@ -107,6 +109,16 @@ func (h *history) drawLie() tamper {
 func (h *history) restoreAll(age int) {
 	for seat := range txmss.Seat(4) {
 		h.restore(seat, age, false)
+	}
+}
+
+// tearBeforePledges takes all members back to just before they signed, and cuts the end off one table.
+func (h *history) tearBeforePledges() {
+	for _, m := range h.members {
+		must(0, m.update(func(r *record) { r.Pledged = false }))
+	}
+	if err := os.Truncate(h.members[h.random.IntN(4)].TablePath(), (batchLeaves+1)*txmss.EntrySize); !errors.Is(err, fs.ErrNotExist) {
+		must(0, err)
 	}
 }
 
