@@ -197,6 +197,8 @@ func TestIncomeThatANodeCannotGiveIsAnErrorAndNoZero(t *testing.T) {
 			{"/validators", "", 204, true},
 			{"/rewards/attestations", "", 503, false},
 			{"/rewards/attestations", `{"data":{"total_rewards":[]}}`, 200, false},
+			{"/rewards/attestations", `{"data":{"total_rewards":[{},{"validator_index":"1"},{"validator_index":"2"},{"validator_index":"3"}]}}`, 200, false},
+			{fmt.Sprint(n.Slot(7), "/validators"), `{"data":[]}`, 200, false},
 			{"/rewards/sync_committee", `{"data":[]}`, 200, false},
 			{"/rewards/blocks", `{"data":{}}`, 200, false},
 			{"/finality_checkpoints", "", 404, false},

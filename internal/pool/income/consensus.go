@@ -34,6 +34,9 @@ func (s *source) readBlocks(ctx context.Context, d *draft) error {
 	if err != nil {
 		return err
 	}
+	if active, err := s.anyActiveBy(ctx, epoch, d.Asked[len(accounts):]); err != nil || active {
+		return cmp.Or(err, fmt.Errorf("a beacon node's state of slot %d lacks validators that were active", end-1))
+	}
 	income.Validators = make([]Validator, len(accounts))
 	for i := range accounts {
 		entry := &accounts[i].Validator
@@ -54,6 +57,12 @@ func (s *source) readBlocks(ctx context.Context, d *draft) error {
 		return err
 	}
 	return s.readSlashings(ctx, income, accounts)
+}
+
+// anyActiveBy reports whether, by the head's state, one of some validators became active in an epoch or before it.
+func (s *source) anyActiveBy(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (bool, error) {
+	accounts, err := s.past.Accounts(ctx, s.head, indices)
+	return slices.ContainsFunc(accounts, func(a beacon.Account) bool { return a.Validator.Activation <= epoch }), err
 }
 
 func (s *source) readProposals(ctx context.Context, income *Epoch, first duty.Slot, blocks []beacon.Header) error {
@@ -119,6 +128,8 @@ func (s *source) readAttestations(ctx context.Context, d *draft) error {
 			v.Attestation = NotDue
 		case !answered[v.Index]:
 			return fmt.Errorf("a beacon node's rewards lack validator %d, which was active", v.Index)
+		case !income.Leak && v.TargetGwei == 0 && v.EffectiveGwei > 0:
+			return fmt.Errorf("a beacon node neither pays nor fines validator %d, which was active", v.Index)
 		default:
 			v.Attestation = outcomeOf(v)
 		}

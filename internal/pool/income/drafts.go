@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -157,11 +156,9 @@ func (s *source) soundDraft(ctx context.Context, epoch duty.Epoch, indices []dut
 			return nil, err
 		}
 		newcomers := slices.DeleteFunc(slices.Clone(indices), func(v duty.ValidatorIndex) bool { return has(d.Asked, v) })
-		accounts, err := s.past.Accounts(ctx, s.head, newcomers)
-		if err != nil {
+		if active, err := s.anyActiveBy(ctx, epoch, newcomers); err != nil {
 			return nil, err
-		}
-		if !slices.ContainsFunc(accounts, func(a beacon.Account) bool { return a.Validator.Activation <= epoch }) {
+		} else if !active {
 			return d, nil
 		}
 	}

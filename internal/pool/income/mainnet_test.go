@@ -42,7 +42,7 @@ func BenchmarkAnEpochOf40000Validators(b *testing.B) {
 	cfg.Cluster.Network = duty.Network{GenesisValidatorsRoot: duty.Root{1}, GenesisForkVersion: ethspec.GenesisVersion}
 	listener, ended := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
 	go func() { ended <- chain.Serve(ctx, listener, cfg) }()
-	defer func() { stop(); <-ended }()
+	defer func() { stop(); must(0, <-ended) }()
 	lab := chain.NewClient(listener.Addr().String())
 	must(lab.Start(ctx, time.Now().Add(-time.Second)))
 	keys := make([]tbls.PublicKey, 40_000)
