@@ -131,20 +131,20 @@ func (s *source) readAttestations(ctx context.Context, d *draft) error {
 		case !income.Leak && v.TargetGwei == 0 && v.EffectiveGwei > 0:
 			return fmt.Errorf("a beacon node neither pays nor fines validator %d, which was active", v.Index)
 		default:
-			v.Attestation = outcomeOf(v)
+			v.Attestation = OutcomeOf(v.SourceGwei, v.TargetGwei, v.HeadGwei)
 		}
 	}
 	return nil
 }
 
-// outcomeOf goes by the penalties where it can, since a leak pays no rewards.
-func outcomeOf(v *Validator) Attestation {
+// OutcomeOf judges an attestation that was due. It goes by the penalties where it can, since a leak pays no rewards.
+func OutcomeOf(sourceGwei, targetGwei, headGwei int64) Attestation {
 	switch {
-	case v.HeadGwei > 0:
+	case headGwei > 0:
 		return RightHead
-	case v.TargetGwei >= 0:
+	case targetGwei >= 0:
 		return WrongHead
-	case v.SourceGwei >= 0:
+	case sourceGwei >= 0:
 		return WrongTarget
 	}
 	return Missed

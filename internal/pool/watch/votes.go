@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/income"
 )
 
 // Vote says how far the chain has rewarded a validator's vote.
@@ -96,15 +97,10 @@ func countVotes(epoch duty.Epoch, owing []duty.ValidatorIndex, rewards []beacon.
 	return &Earnings{Epoch: epoch, Total: total, Votes: votes}, nil
 }
 
-// voteOf goes by the penalties where it can, since a chain that does not finalise pays no rewards.
+var votesByOutcome = [...]Vote{
+	income.Missed: VoteMissed, income.WrongTarget: VoteIncluded, income.WrongHead: VoteTarget, income.RightHead: VoteHead,
+}
+
 func voteOf(reward beacon.Reward) Vote {
-	switch {
-	case reward.Head > 0:
-		return VoteHead
-	case reward.Target >= 0:
-		return VoteTarget
-	case reward.Source >= 0:
-		return VoteIncluded
-	}
-	return VoteMissed
+	return votesByOutcome[income.OutcomeOf(reward.Source, reward.Target, reward.Head)]
 }
