@@ -188,8 +188,10 @@ func TestAMoveIsNotDoneWhileItsNewcomerLacksAnIzarKey(t *testing.T) {
 		must(0, os.WriteFile(obstacle, nil, 0o600))
 		n.RunTo(1)
 		n.Operator(4).Kill()
-		if outcome, err := n.Pool.Try(moveIzarKeysTo(1, 2, 3, 5)); outcome.Done > 0 || !strings.Contains(fmt.Sprint(outcome), "cannot sign under Izar yet") {
-			n.T.Errorf("the move gave %v and %v", outcome, err)
+		for run := range 2 {
+			if outcome, err := n.Pool.Try(replaceFourWithFive); outcome.Done > 0 || !strings.Contains(fmt.Sprint(outcome), "cannot sign under Izar yet") {
+				n.T.Errorf("run %d gave %v and %v", run, outcome, err)
+			}
 		}
 		expectPoolsCases(n, "izar_key_lacking", 1)
 		expectPoolsCases(n, "izar_key_lost", 0)
@@ -200,7 +202,7 @@ func TestAMoveIsNotDoneWhileItsNewcomerLacksAnIzarKey(t *testing.T) {
 		}
 		n.Operator(1).Start()
 		must(0, os.Remove(obstacle))
-		runEpochs(n, 3)
+		n.Pool.Do(replaceFourWithFive)
 		expectIzarParts(n, 5, 4)
 		expectPoolsCases(n, "izar_key_lacking", 0)
 	})

@@ -70,13 +70,35 @@ func (c *command) izarNewcomers(jobs []*keyjob.Job) map[*keyjob.Job]cluster.Oper
 		if j.Err != nil || j.Phase != keyjob.Done || j.Kind != poolstate.Reshare || v.NextGeneration() != j.Generation+1 {
 			continue
 		}
-		for _, id := range v.Members() {
-			if !slices.Contains(v.Generation(j.Generation-1).Members, id) && (c.izarCertificates[v.PublicKey] != nil || keysCount()) {
-				newcomers[j] = id
-			}
+		if id := newcomerOf(v); id != 0 && (c.izarCertificates[v.PublicKey] != nil || keysCount()) {
+			newcomers[j] = id
 		}
 	}
 	return newcomers
+}
+
+// newcomerOf returns a member that came with a validator's last switch, or 0.
+func newcomerOf(v *validator) cluster.OperatorID {
+	for _, id := range v.Members() {
+		if v.NextGeneration() > 1 && !slices.Contains(v.Generation(v.NextGeneration()-2).Members, id) {
+			return id
+		}
+	}
+	return 0
+}
+
+// findLackingNewcomers returns the validators whose last move an earlier command has left short of a leanXMSS part.
+func (c *command) findLackingNewcomers(validators []*validator) map[tbls.PublicKey]bool {
+	moved := filter(validators, func(v *validator) bool { return c.izarCertificates[v.PublicKey] != nil && newcomerOf(v) != 0 })
+	if len(moved) == 0 {
+		return nil
+	}
+	custodies := izarkeys.Pool{Caller: c.Caller(), Silent: c.silent}.Custodies(c.ctx, moved)
+	lacking := map[tbls.PublicKey]bool{}
+	for _, v := range moved {
+		lacking[v.PublicKey] = slices.Contains(custodies[v.PublicKey].Lacking, newcomerOf(v))
+	}
+	return lacking
 }
 
 // izarKeysCount reports whether our beacon node shows that Heze or Izar has come.

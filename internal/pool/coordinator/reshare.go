@@ -229,10 +229,11 @@ func (c *command) newMover(scope []*validator, concerns func(lastMembers []clust
 // noteSwitches makes a job for the last switch of each surveyed validator, if that is unfinished.
 func (m *mover) noteSwitches(surveyed []*validator) {
 	var jobs []*keyjob.Job
+	lacksIzarPart := m.findLackingNewcomers(surveyed)
 	for _, v := range surveyed {
 		m.noted[v.ValidatorID] = v.NextGeneration()
 		k := m.keys[v.ValidatorID]
-		if k != nil && (k.AwaitsCertificate() || k.Certificate(k.Last()) != nil && (k.LacksCommit() || k.HasMemberBehind())) {
+		if k != nil && (k.AwaitsCertificate() || k.Certificate(k.Last()) != nil && (k.LacksCommit() || k.HasMemberBehind() || lacksIzarPart[v.PublicKey])) {
 			jobs = append(jobs, keyjob.Finish(k))
 		}
 	}
