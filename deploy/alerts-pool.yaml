@@ -56,7 +56,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The pool's income is not being booked, and is lost once the nodes prune it. The pool's page says why."}
       - alert: SplitkeyPoolAccountsGap
-        expr: delta(splitkey_pool_accounts_epochs_missing{reason="pruned"}[1d]) > 0
+        expr: splitkey_pool_accounts_epochs_missing{reason="pruned"} > max_over_time(splitkey_pool_accounts_epochs_missing{reason="pruned"}[30d] offset 30m)
         labels: {severity: ticket}
         annotations: {summary: "The pool's accounts have a new gap. Run pool report once with archive nodes."}
       - alert: SplitkeyPoolChainUnread

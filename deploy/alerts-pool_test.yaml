@@ -97,7 +97,7 @@ tests:
     input_series:
       - {series: 'up{job="splitkey-pool"}', values: 1x40}
       - {series: splitkey_pool_accounts_epochs_behind, values: 4x19 9x20}
-      - {series: 'splitkey_pool_accounts_epochs_missing{reason="pruned"}', values: 900x29 903x10}
+      - {series: 'splitkey_pool_accounts_epochs_missing{reason="pruned"}', values: 900x33 903x6}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 19m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

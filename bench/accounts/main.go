@@ -31,6 +31,7 @@ func main() {
 	flag.Uint64Var(&o.Seed, "seed", 1, "what the pool and its income are drawn from")
 	flag.IntVar(&o.Validators, "validators", 40_000, "how many validators the pool has")
 	flag.IntVar(&o.Balances, "balances", 1, "how many different effective balances they have")
+	flag.IntVar(&o.Sales, "sales", 2000, "how often some validator changes its customer")
 	epochs := flag.Uint64("epochs", 365*225, "how many epochs are booked")
 	flag.Parse()
 	if *epochs < 1024 || o.Validators < 1 || o.Balances < 1 {

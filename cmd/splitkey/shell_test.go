@@ -72,6 +72,7 @@ func newShellWithSlots(t *testing.T, slot time.Duration) *shell {
 	})
 	line, err := bufio.NewReader(said).ReadString('\n')
 	s.must(err)
+	go func() { _, _ = io.Copy(io.Discard, said) }() // a chain with validators prints each slot, and waits until that is read
 	s.beacon = strings.TrimSpace(strings.TrimPrefix(line, "Beacon API at"))
 	return s
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/income"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
@@ -26,6 +27,7 @@ type Options struct {
 	Balances                         int        // how many different effective balances there are
 	BlockOdds                        int        // a validator proposes in one of so many epochs
 	Moves                            int        // each validator changes its members up to so often
+	Sales                            int        // so often, some validator changes its customer
 }
 
 // Pool is an [accounts.Chain]. A test may change its fields between readings.
@@ -46,6 +48,7 @@ func Index(position int) duty.ValidatorIndex { return duty.ValidatorIndex(3_000_
 func New(o Options) *Pool {
 	random := rand.New(rand.NewPCG(o.Seed, 1<<63))
 	someEpoch := func(from duty.Epoch) duty.Epoch { return from + duty.Epoch(random.Uint64N(uint64(o.Until-from))) }
+	someCustomer := func() string { return fmt.Sprint("customer-", random.IntN(1+random.IntN(o.Customers))) }
 	p := &Pool{Options: o, listings: map[tbls.PublicKey]accounts.Listing{}}
 	p.Roll = &accounts.Roll{
 		Chain:     duty.NewChain(duty.Network{}, duty.ChainSpec{SlotMS: 12_000, SlotsPerEpoch: 32, GenesisTime: 1606824023}),
@@ -56,7 +59,7 @@ func New(o Options) *Pool {
 		p.Roll.Operators[cluster.OperatorID(id)] = fmt.Sprint("operator-", id)
 	}
 	for position := range o.Validators {
-		v := accounts.Validator{Customer: fmt.Sprint("customer-", random.IntN(1+random.IntN(o.Customers))), Graffiti: "splitkey"}
+		v := accounts.Validator{Customers: []customers.Term{{Name: someCustomer()}}, Graffiti: "splitkey"}
 		binary.BigEndian.PutUint64(v.PublicKey[:], random.Uint64())
 		from := duty.Epoch(0)
 		for generation := range 1 + random.Uint32N(uint32(o.Moves)+1) {
@@ -72,6 +75,12 @@ func New(o Options) *Pool {
 			listing.Activation = someEpoch(o.First)
 		}
 		p.Roll.Validators, p.listings[v.PublicKey] = append(p.Roll.Validators, v), listing
+	}
+	for range o.Sales {
+		v := &p.Roll.Validators[random.IntN(o.Validators)]
+		if from := max(v.Customers[len(v.Customers)-1].From+1, o.First); from < o.Until {
+			v.Customers = append(v.Customers, customers.Term{From: someEpoch(from), Name: someCustomer()})
+		}
 	}
 	return p
 }

@@ -17,6 +17,7 @@ func TestSamplesAreRead(t *testing.T) {
 	samples.CheckFilled(t, registerFormat)
 	samples.CheckFilled(t, handoversFormat)
 	samples.CheckFilled(t, causesFormat)
+	samples.CheckFilled(t, splitFormat)
 }
 
 func sampleLines() []*line {
@@ -26,7 +27,7 @@ func sampleLines() []*line {
 		AttestationReward: 14, AttestationPenalty: -15, InactivityPenalty: -16, SyncReward: 17, SyncPenalty: -18, BlockReward: 19,
 		SlashingPenalty: -20, LocalValue: 21, BuilderValue: 22, BidValue: 1 << 60, RemainderWei: 24,
 	}}
-	return []*line{{3, 0, every}, {3, 2, Row{Figures: Figures{SyncDue: 1}}}, {900, 1, every}}
+	return []*line{{3, 0, 0, every}, {3, 2, 0, Row{Figures: Figures{SyncDue: 1}}}, {900, 1, 0, every}}
 }
 
 // inflated returns a sheet's lines as they are before deflating, whose output may change with Go's release.
@@ -42,7 +43,7 @@ func TestLinesKeepTheirEncoding(t *testing.T) {
 	written := newSheet(manifest.Digest{}, Span{}, slices.Values(sampleLines()))
 	samples.Same(t, "lines.v1.bin", inflated(t, written))
 	var read sums
-	if err := read.addSheet(written); err != nil || !reflect.DeepEqual(slices.Collect(read.lines()), sampleLines()) {
+	if err := read.addSheet(written, choice{}); err != nil || !reflect.DeepEqual(slices.Collect(read.lines()), sampleLines()) {
 		t.Errorf("they come back as %v: %v", read.byPosition[3], err)
 	}
 }
@@ -52,11 +53,11 @@ func FuzzLines(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 0, 1, 0x82, 0, 'a'}) // a name's length in two bytes
 	f.Fuzz(func(t *testing.T, plain []byte) {
 		var read, again sums
-		if read.addSheet(&sheet{Lines: deflated(plain)}) != nil {
+		if read.addSheet(&sheet{Lines: deflated(plain)}, choice{}) != nil {
 			return
 		}
 		first := newSheet(manifest.Digest{}, Span{}, read.lines())
-		if err := again.addSheet(first); err != nil || !reflect.DeepEqual(first, newSheet(manifest.Digest{}, Span{}, again.lines())) {
+		if err := again.addSheet(first, choice{}); err != nil || !reflect.DeepEqual(first, newSheet(manifest.Digest{}, Span{}, again.lines())) {
 			t.Errorf("what was read does not come back: %v", err)
 		}
 	})

@@ -72,7 +72,7 @@ func (r *Report) group(listed *register) error {
 	return nil
 }
 
-// validators returns a row for each validator, by index.
+// validators returns a row for each validator, by index. One that has changed hands has a row for each customer.
 func (r *Report) validators(listed *register) (rows []Group) {
 	var positions []int
 	for l := range r.sums.lines() {
@@ -81,15 +81,19 @@ func (r *Report) validators(listed *register) (rows []Group) {
 	positions = slices.Compact(positions)
 	slices.SortFunc(positions, func(a, b int) int { return cmp.Compare(listed.listings[a].Index, listed.listings[b].Index) })
 	for _, position := range positions {
-		v := &r.roll.Validators[position]
-		g := Group{PublicKey: &v.PublicKey, Customer: &v.Customer, Graffiti: &v.Graffiti}
+		v, lines := &r.roll.Validators[position], r.sums.byPosition[position]
+		named := Group{PublicKey: &v.PublicKey, Graffiti: &v.Graffiti}
 		if listing, isListed := listed.listings[position]; isListed {
-			g.Index = &listing.Index
+			named.Index = &listing.Index
 		}
-		for _, l := range r.sums.byPosition[position] {
-			g.add(&l.Row, 1)
+		slices.SortFunc(lines, func(a, b line) int { return cmp.Compare(v.customer(a.term), v.customer(b.term)) })
+		for i := range lines {
+			if name := v.customer(lines[i].term); i == 0 || name != *named.Customer {
+				named.Customer = &name
+				rows = append(rows, named)
+			}
+			rows[len(rows)-1].add(&lines[i].Row, 1)
 		}
-		rows = append(rows, g)
 	}
 	return rows
 }
@@ -103,7 +107,7 @@ type customer struct {
 func (r *Report) customers() (all []customer) {
 	lines := map[string][]*line{}
 	for l := range r.sums.lines() {
-		name := r.roll.Validators[l.position].Customer
+		name := r.roll.Validators[l.position].customer(l.term)
 		lines[name] = append(lines[name], l)
 	}
 	for _, name := range slices.Sorted(maps.Keys(lines)) {

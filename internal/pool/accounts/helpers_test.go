@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/earner"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/income"
 )
 
@@ -22,7 +23,7 @@ type books struct {
 func newBooks(t *testing.T, first, until duty.Epoch) books {
 	t.Parallel()
 	return books{t, earner.New(earner.Options{
-		Seed: 7, Validators: 24, Operators: 9, Customers: 4, First: first, Until: until, Balances: 3, BlockOdds: 40, Moves: 3,
+		Seed: 7, Validators: 24, Operators: 9, Customers: 4, First: first, Until: until, Balances: 3, BlockOdds: 40, Moves: 3, Sales: 30,
 	}), t.TempDir()}
 }
 
@@ -47,16 +48,22 @@ func (b books) json(value any) string {
 	return string(text)
 }
 
+type account struct {
+	index    duty.ValidatorIndex
+	customer string
+}
+
 // paid is what the chain paid in a span, added up with none of the accounts' code.
 type paid struct {
-	gwei         map[duty.ValidatorIndex]int64
+	gwei         map[account]int64
+	customers    map[string]int64
 	wei          big.Int
 	missed       int64
 	attestations map[cluster.OperatorID]int64
 }
 
 func (b books) paid(from, to duty.Epoch) *paid {
-	p := &paid{gwei: map[duty.ValidatorIndex]int64{}, attestations: map[cluster.OperatorID]int64{}}
+	p := &paid{gwei: map[account]int64{}, customers: map[string]int64{}, attestations: map[cluster.OperatorID]int64{}}
 	for position, v := range b.Roll.Validators {
 		for epoch := max(from, b.Activation(position)); epoch <= to; epoch++ {
 			var members []cluster.OperatorID
@@ -69,7 +76,9 @@ func (b books) paid(from, to duty.Epoch) *paid {
 				continue
 			}
 			earned, proposal := b.Earn(epoch, earner.Index(position))
-			p.gwei[earned.Index] += earned.ConsensusGwei()
+			customer := customers.Book{v.ID: {Terms: v.Customers}}.At(v.ID, epoch)
+			p.gwei[account{earned.Index, customer}] += earned.ConsensusGwei()
+			p.customers[customer] += earned.ConsensusGwei()
 			p.missed += int64(earned.SyncDue - earned.SyncIncluded + earned.BlocksDue - earned.BlocksIncluded)
 			if earned.Attestation == income.Missed {
 				p.missed++
@@ -97,7 +106,8 @@ func (b books) check(from, to duty.Epoch) {
 			for column := accounts.AttestationReward; column <= accounts.RemainderWei; column++ {
 				sum[column] += row.Figures[column]
 			}
-			if by == accounts.ByValidator && row.Figures.Consensus() != want.gwei[*row.Index] ||
+			if by == accounts.ByValidator && row.Figures.Consensus() != want.gwei[account{*row.Index, *row.Customer}] ||
+				by == accounts.ByCustomer && row.Figures.Consensus() != want.customers[*row.Customer] ||
 				by == accounts.ByOperator && row.Figures[accounts.AttestationsDue] != want.attestations[row.OperatorID] {
 				b.Errorf("%v: the chain paid otherwise than %s", r.Span, b.json(row))
 			}

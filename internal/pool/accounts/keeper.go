@@ -48,7 +48,7 @@ type pass struct {
 	first, until duty.Epoch // the accounts begin with the one, and can be booked up to the epoch before the other
 	unreachable  error      // why the chain cannot be read now
 
-	isDrafting  bool
+	isServing   bool // and not only reporting
 	done, total int
 }
 
@@ -144,7 +144,10 @@ func (p *pass) book(ctx context.Context, epoch duty.Epoch) error {
 	if p.Progress != nil {
 		p.Progress("booking epochs", p.done, p.total)
 	}
-	if p.isDrafting {
+	if p.isServing {
+		if p.done >= mostInAPass {
+			return errBacklog
+		}
 		p.draft(ctx)
 	}
 	fresh, err := p.readEpoch(ctx, epoch, stopped)

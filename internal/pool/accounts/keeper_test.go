@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -31,6 +32,44 @@ func TestAnySpanHasWhatTheChainPaid(t *testing.T) {
 	b.ok(os.RemoveAll(filepath.Join(b.dir, "epochs")))
 	b.Down = errors.New("no node")
 	b.check(3830, 4095) // the sums alone, and with no node
+}
+
+func TestCustomersCanBeCorrectedLongAfterwards(t *testing.T) {
+	b := newBooks(t, 236, 260)
+	b.ok(b.Keeper(b.dir).CatchUp(t.Context()))
+	b.Pruned = 260
+	b.ok(os.Remove(filepath.Join(b.dir, "epochs/0/244")))
+	for _, from := range []duty.Epoch{236, 237, 250, 255, 256} {
+		b.Roll.Validators[2].Customers = []customers.Term{{Name: "first"}, {From: from, Name: "second"}, {From: 258, Name: "first"}}
+		b.check(0, 259)
+	}
+
+	b.Until, b.Roll.NoCustomers = 262, errors.New("the customers are damaged")
+	k := b.Keeper(b.dir)
+	b.ok(k.CatchUp(t.Context()))
+	if _, err := k.Report(t.Context(), accounts.Query{By: accounts.ByCustomer}); !errors.Is(err, b.Roll.NoCustomers) {
+		t.Errorf("with no customers, a report gives %v", err)
+	}
+}
+
+// renamed is a chain that lists its validators under keys that the folder lacks.
+type renamed struct{ accounts.Chain }
+
+func (renamed) Listings(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]accounts.Listing, error) {
+	return nil, accounts.ErrUnnamed
+}
+
+func TestValidatorsThatCannotBeFoundAreNotBookedAsIdle(t *testing.T) {
+	b := newBooks(t, 0, 3)
+	for _, want := range []error{accounts.ErrUnnamed, nil} {
+		k := accounts.NewKeeper(b.dir, [32]byte{byte(b.Seed)}, renamed{b.Pool})
+		k.SetRoll(b.Roll)
+		if err := k.CatchUp(t.Context()); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+		b.check(0, b.Until-1) // after which the register has them
+		b.Until++
+	}
 }
 
 func TestOnlyThePoolsTenureCounts(t *testing.T) {

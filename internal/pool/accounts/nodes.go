@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -22,7 +23,7 @@ type Chain interface {
 	Draft(context.Context, []duty.ValidatorIndex) error
 	Read(context.Context, duty.Epoch, Asked) (*income.Epoch, error)
 	Forget(duty.Epoch)
-	// Listings leaves out the keys that the chain does not know.
+	// Listings leaves out the keys that the chain does not know. It returns the others with ErrUnnamed too.
 	Listings(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]Listing, error)
 }
 
@@ -45,12 +46,13 @@ func Open(dir string, p *coordinator.Pool, node *beacon.Client) *Keeper {
 		executions = slices.Insert(executions, 0, p.Execution) // it has answered
 	}
 	reader := income.Reader{Node: node, Executions: executions}
-	return NewKeeper(dir, p.State().Pool, &nodes{reader, filepath.Join(dir, "drafts")})
+	return NewKeeper(dir, p.State().Pool, &nodes{reader, filepath.Join(dir, "drafts"), p.IzarKeys})
 }
 
 type nodes struct {
 	income.Reader
 	draftsDir string
+	izarKeys  beacon.IzarKeys
 }
 
 // Unsettled is the first call of each pass, and no other follows its failure.
@@ -93,5 +95,26 @@ func (n *nodes) Listings(ctx context.Context, keys []tbls.PublicKey) (map[tbls.P
 	if len(listings) != len(found) {
 		return nil, fmt.Errorf("the beacon node gave %d of %d validators' accounts", len(listings), len(found))
 	}
-	return listings, nil
+	if len(listings) < len(keys) {
+		err = n.checkNames(ctx)
+	}
+	return listings, err
+}
+
+// ErrUnnamed says that validators may be on the chain under keys that we do not know.
+var ErrUnnamed = errors.New("since Izar the chain lists validators by their leanXMSS keys, and this folder has none of those")
+
+func (n *nodes) checkNames(ctx context.Context) error {
+	chain, err := n.Node.Chain(ctx)
+	if err != nil {
+		return err
+	}
+	slot, _ := chain.SlotAt(time.Now())
+	if rules := chain.RulesAt(slot); rules == nil || !rules.HashBased {
+		return nil
+	}
+	if known, err := n.izarKeys(); err != nil || len(known) == 0 {
+		return errors.Join(ErrUnnamed, err)
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -77,7 +78,8 @@ func (r *register) advance(ctx context.Context, chain Chain, roll *Roll) (bool, 
 		}
 	}
 	found, err := chain.Listings(ctx, keys)
-	if err != nil {
+	// A register from before Izar has the indices already, and its other keys were never deposited.
+	if err != nil && (!errors.Is(err, ErrUnnamed) || len(r.listings) == 0) {
 		return false, err
 	}
 	r.awaited, r.lookedUp = map[int]Listing{}, roll

@@ -66,7 +66,7 @@ func (k *Keeper) Report(ctx context.Context, q Query) (*Report, error) {
 		return nil, err
 	}
 	span, err := p.spanOf(q)
-	if err != nil {
+	if err := cmp.Or(err, p.roll.NoCustomers); err != nil {
 		return nil, err
 	}
 	chain := p.roll.Chain
@@ -120,7 +120,7 @@ func (p *pass) spanOf(q Query) (Span, error) {
 // sum gives a report the sums and the gaps of a span that is final.
 func (p *pass) sum(ctx context.Context, r *Report, span Span) (err error) {
 	var missing []Span
-	if r.sums, missing, err = p.store.sum(ctx, span); err != nil || len(missing) == 0 {
+	if r.sums, missing, err = p.store.sum(ctx, span, p.roll.terms()); err != nil || len(missing) == 0 {
 		return err
 	}
 	gaps := p.fill(ctx, missing)
@@ -129,7 +129,7 @@ func (p *pass) sum(ctx context.Context, r *Report, span Span) (err error) {
 			_ = p.store.seal(ctx, over) // the epochs' own sheets will do
 		}
 	}
-	if r.sums, missing, err = p.store.sum(ctx, span); err != nil {
+	if r.sums, missing, err = p.store.sum(ctx, span, p.roll.terms()); err != nil {
 		return err
 	}
 	// Another process may have booked more meanwhile. So the gaps are just what these sums lack.

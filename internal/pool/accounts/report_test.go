@@ -13,12 +13,13 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/csvtext"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 )
 
 func TestPayoutsFollowTheFormulaAndAddUp(t *testing.T) {
 	b := newBooks(t, 0, 40)
 	for i := range b.Roll.Validators[:12] {
-		b.Roll.Validators[i].Customer = strings.Repeat("x", i) // one validator each, so some epochs are a loss
+		b.Roll.Validators[i].Customers = []customers.Term{{Name: strings.Repeat("x", i)}} // one validator each, so some epochs are a loss
 	}
 	reports := []*accounts.Report{b.report(accounts.ByOperator, 0, 39)}
 	for epoch := range b.Until {
@@ -117,7 +118,7 @@ var hostileNames = []string{
 func hostileCSVs(b books) map[string][]byte {
 	for i := range b.Roll.Validators {
 		v := &b.Roll.Validators[i]
-		v.Customer, v.Graffiti = hostileNames[i%len(hostileNames)], hostileNames[(i+1)%len(hostileNames)]
+		v.Customers, v.Graffiti = []customers.Term{{Name: hostileNames[i%len(hostileNames)]}}, hostileNames[(i+1)%len(hostileNames)]
 	}
 	for id := range b.Roll.Operators {
 		b.Roll.Operators[id] = hostileNames[id-1]

@@ -16,27 +16,37 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // Roll is each validator and operator that a pool has ever had. It never changes.
 type Roll struct {
-	Chain      *duty.Chain
-	Validators []Validator // by position in the log; one that never had shares is zero
-	Operators  map[cluster.OperatorID]string
-	Until      duty.Epoch // before this epoch, no later record can change who held a validator
-	Behind     error      // why the log may have records that we lack
+	Chain       *duty.Chain
+	Validators  []Validator // by position in the log; one that never had shares is zero
+	Operators   map[cluster.OperatorID]string
+	Until       duty.Epoch // before this epoch, no later record can change who held a validator
+	Behind      error      // why the log may have records that we lack
+	NoCustomers error      // why the customers cannot be read. That stops reports, but no booking
 
 	FeeRecipient func(*Validator, duty.Epoch) duty.Address
 }
 
 // Validator is one validator of a Roll.
 type Validator struct {
-	ID                 manifest.Digest
-	PublicKey          tbls.PublicKey
-	Customer, Graffiti string                 // as they are now
-	Members            [][]cluster.OperatorID // by generation; a stop has none
-	Tenures            []survey.Tenure        // of the generations that have begun, oldest first
+	ID        manifest.Digest
+	PublicKey tbls.PublicKey
+	Graffiti  string                 // as it is now
+	Customers []customers.Term       // oldest first, from epoch 0; or none
+	Members   [][]cluster.OperatorID // by generation; a stop has none
+	Tenures   []survey.Tenure        // of the generations that have begun, oldest first
+}
+
+func (v *Validator) customer(term int32) string {
+	if len(v.Customers) == 0 {
+		return ""
+	}
+	return v.Customers[term].Name
 }
 
 // heldIn returns the generation that held a validator in an epoch. It reports false if the pool did not hold it then.
@@ -113,13 +123,15 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 	if err != nil {
 		return nil, err
 	}
+	var book customers.Book
+	book, roll.NoCustomers = look.Customers()
 	var unsure []*poolstate.Validator
 	for v := range final.Validators() {
 		if v.Newest() == nil {
 			continue
 		}
 		entry := Validator{ID: v.ValidatorID, PublicKey: v.PublicKey, Tenures: known[v.Position]}
-		entry.Customer, entry.Graffiti = look.Customer(v), head.PolicyAt(v.ValidatorID, until).Graffiti
+		entry.Customers, entry.Graffiti = book.Terms(v.ValidatorID), head.PolicyAt(v.ValidatorID, roll.epochNow()).Graffiti
 		for _, generation := range v.Generations {
 			entry.Members = append(entry.Members, generation.Members)
 		}

@@ -17,6 +17,11 @@ import (
 // betweenChecks is how often every file is read again. Damage that is found early can still be undone.
 const betweenChecks = 24 * time.Hour
 
+// mostInAPass is how many epochs are booked before the newest get their turn again, however long the backlog.
+const mostInAPass = 64
+
+var errBacklog = errors.New("they are being read")
+
 // Run keeps the accounts up to date until ctx ends. No failure ends it: the Overview and the log name each.
 func (k *Keeper) Run(ctx context.Context, log *slog.Logger) {
 	var saving sync.WaitGroup
@@ -61,8 +66,11 @@ func (k *Keeper) slot() time.Duration {
 // CatchUp books each final epoch of the pool's life that is not booked, and fails if some are left.
 func (k *Keeper) CatchUp(ctx context.Context) error {
 	p, err := k.beginPass(ctx)
-	if err == nil {
-		err = cmp.Or(p.catchUp(ctx), p.cannotTell())
+	for err == nil {
+		if err = cmp.Or(p.catchUp(ctx), p.cannotTell()); err != nil || p.done < mostInAPass {
+			break
+		}
+		p, err = k.beginPass(ctx)
 	}
 	if unread := k.rollProblem.Load(); unread != nil {
 		err = *unread
@@ -76,7 +84,7 @@ func (k *Keeper) CatchUp(ctx context.Context) error {
 
 func (p *pass) catchUp(ctx context.Context) error {
 	l := &p.life
-	p.isDrafting = true
+	p.isServing = true
 	p.draft(ctx)
 	if p.first >= p.until {
 		return nil
@@ -99,7 +107,7 @@ func (p *pass) catchUp(ctx context.Context) error {
 	if l.span == nil { // the page need not wait for a long backlog
 		var backlog []Gap
 		for _, span := range missing {
-			backlog = append(backlog, Gap{span, Unread, "they are being read"})
+			backlog = append(backlog, Gap{span, Unread, errBacklog.Error()})
 		}
 		l.publish(span, tally, backlog)
 	}
@@ -110,12 +118,16 @@ func (p *pass) catchUp(ctx context.Context) error {
 	if l.publish(span, tally, gaps); isCheckDue {
 		l.checked = time.Now()
 	}
+	terms := p.roll.terms()
 	for _, over := range sealable(span) {
 		if tally.sealed[over] || hasGapIn(gaps, over) {
 			continue
 		}
-		if err := p.store.seal(ctx, over); err != nil {
+		if err := cmp.Or(ctx.Err(), p.store.seal(ctx, over)); err != nil {
 			return err
+		}
+		if isShort(over) {
+			_, _ = p.store.split(over, terms) // so that no report has to wait for it
 		}
 		tally.sealed[over] = true
 	}

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"compress/flate"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"math/bits"
@@ -31,6 +31,7 @@ type sheet struct {
 type line struct {
 	position   int // in the pool's log
 	generation uint32
+	term       int32 // of its customers; it is not stored
 	Row
 }
 
@@ -88,7 +89,9 @@ func deflated(plain []byte) []byte {
 	return packed.Bytes()
 }
 
-var errBadSheet = errors.New("its checksum is right, but its lines cannot be read")
+func (s *sheet) errUnreadable() error {
+	return fmt.Errorf("the accounts of %v have the right checksum, but cannot be read", s.Span)
+}
 
 // mostPositions bounds the memory that a false sheet can take. It is more validators than Ethereum has room for.
 const mostPositions = 1 << 22
@@ -138,12 +141,12 @@ func (s *scanner) row(r *Row) (present uint64) {
 func (s *sheet) total() (total Row, _ error) {
 	in := scanner{rest: s.Total}
 	if in.row(&total); in.bad {
-		return total, errBadSheet
+		return total, s.errUnreadable()
 	}
 	return total, nil
 }
 
-// sums adds up sheets. It has a line for each generation of each validator.
+// sums adds up sheets. It has a line for each generation and term of each validator.
 type sums struct {
 	byPosition [][]line
 
@@ -172,25 +175,25 @@ func (e *entry) addTo(r *Row) {
 	}
 }
 
-func (t *sums) at(position int, generation uint32) *Row {
+func (t *sums) at(position int, generation uint32, term int32) *Row {
 	if short := position + 1 - len(t.byPosition); short > 0 {
 		t.byPosition = append(t.byPosition, make([][]line, short)...)
 	}
 	lines := t.byPosition[position]
 	for i := range lines {
-		if lines[i].generation == generation {
+		if lines[i].generation == generation && lines[i].term == term {
 			return &lines[i].Row
 		}
 	}
-	t.byPosition[position] = append(lines, line{position: position, generation: generation})
+	t.byPosition[position] = append(lines, line{position: position, generation: generation, term: term})
 	return &t.byPosition[position][len(lines)].Row
 }
 
 // addSheet adds a sheet's lines. After an error the sums are of no use.
-func (t *sums) addSheet(s *sheet) error {
+func (t *sums) addSheet(s *sheet, chosen choice) error {
 	t.plain.Reset()
 	if _, err := t.plain.ReadFrom(flate.NewReader(bytes.NewReader(s.Lines))); err != nil {
-		return errBadSheet
+		return s.errUnreadable()
 	}
 	t.entries = t.entries[:0]
 	in := scanner{rest: t.plain.Bytes()}
@@ -204,12 +207,14 @@ func (t *sums) addSheet(s *sheet) error {
 		}
 		e := &t.entries[number-1]
 		if position += e.step; position >= mostPositions {
-			return errBadSheet
+			return s.errUnreadable()
 		}
-		e.addTo(t.at(position, e.generation))
+		if term := chosen.of(position); term != leftOut {
+			e.addTo(t.at(position, e.generation, term))
+		}
 	}
 	if in.bad {
-		return errBadSheet
+		return s.errUnreadable()
 	}
 	return nil
 }
@@ -217,7 +222,7 @@ func (t *sums) addSheet(s *sheet) error {
 // add adds other sums, or with a sign of -1 takes them off.
 func (t *sums) add(other *sums, sign int64) {
 	for l := range other.lines() {
-		t.at(l.position, l.generation).add(&l.Row, sign)
+		t.at(l.position, l.generation, l.term).add(&l.Row, sign)
 	}
 }
 

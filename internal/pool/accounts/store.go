@@ -1,17 +1,13 @@
 package accounts
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
-	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -22,6 +18,8 @@ const (
 	shortSpan duty.Epoch = 256
 	longSpan  duty.Epoch = 4096
 )
+
+func isShort(span Span) bool { return span.From/shortSpan == span.To/shortSpan }
 
 // store is a folder of sheets. A sheet appears whole or not at all, and never changes. So any number of processes may
 // read and write at once, and a copy of the folder that is made meanwhile is sound.
@@ -74,66 +72,12 @@ func (s store) write(fresh *sheet) error {
 	return err
 }
 
-// parts cuts a span of several epochs into the next smaller spans that may have sheets.
-func parts(span Span) []Span {
-	for _, length := range []duty.Epoch{longSpan, shortSpan} {
-		if cut := span.cut(length); len(cut) > 1 {
-			return cut
-		}
-	}
-	return span.cut(1)
-}
-
-// sum adds up a span from the fewest sheets, and returns the epochs that no sound sheet has.
-func (s store) sum(ctx context.Context, span Span) (_ *sums, missing []Span, _ error) {
-	const mostWorkers = 8 // each has sums of its own
-	type worker struct {
-		sums
-		lost []Span
-		err  error
-	}
-	workers := make([]worker, min(mostWorkers, runtime.GOMAXPROCS(0)))
-	for wanted := []Span{span}; len(wanted) > 0; {
-		var taken atomic.Int64
-		fanout.Cores(len(workers), func(i int) {
-			w := &workers[i]
-			for next := taken.Add(1); next <= int64(len(wanted)) && w.err == nil; next = taken.Add(1) {
-				if w.err = cmp.Or(ctx.Err(), s.addTo(&w.sums, wanted[next-1])); isLost(w.err) {
-					w.lost, w.err = append(w.lost, wanted[next-1]), nil
-				}
-			}
-		})
-		wanted = nil
-		for i := range workers {
-			if workers[i].err != nil {
-				return nil, nil, workers[i].err
-			}
-			for _, lost := range workers[i].lost {
-				if lost.Len() == 1 {
-					missing = append(missing, lost)
-				} else {
-					wanted = append(wanted, parts(lost)...)
-				}
-			}
-			workers[i].lost = nil
-		}
-	}
-	total := &sums{byPosition: workers[0].byPosition}
-	for i := 1; i < len(workers); i++ {
-		total.add(&workers[i].sums, 1)
-	}
-	return total, joined(missing), nil
-}
-
-func (s store) addTo(total *sums, span Span) error {
+func (s store) addTo(total *sums, span Span, chosen choice) error {
 	found, err := s.read(span)
 	if err != nil {
 		return err
 	}
-	if err := total.addSheet(found); err != nil {
-		return fmt.Errorf("%s: %w", s.path(span), err)
-	}
-	return nil
+	return total.addSheet(found, chosen)
 }
 
 // sealable returns the spans of a pool's life that are over, and so should have sheets of sums: the short ones first.
@@ -153,7 +97,7 @@ func (s store) seal(ctx context.Context, span Span) error {
 	if _, err := s.read(span); !isLost(err) {
 		return err
 	}
-	total, missing, err := s.sum(ctx, span)
+	total, missing, err := s.sum(ctx, span, nil)
 	if err != nil || len(missing) > 0 {
 		return err
 	}
@@ -166,7 +110,7 @@ func (s store) restore(ctx context.Context, epoch, first duty.Epoch) (bool, erro
 	from := epoch - epoch%shortSpan
 	around := Span{max(from, first), from + shortSpan - 1}
 	var rest sums
-	if err := s.addTo(&rest, around); isLost(err) {
+	if err := s.addTo(&rest, around, choice{}); isLost(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -179,7 +123,7 @@ func (s store) restore(ctx context.Context, epoch, first duty.Epoch) (bool, erro
 		sides = append(sides, Span{epoch + 1, around.To})
 	}
 	for _, side := range sides {
-		others, missing, err := s.sum(ctx, side)
+		others, missing, err := s.sum(ctx, side, nil)
 		if err != nil || len(missing) > 0 {
 			return false, err
 		}

@@ -34,11 +34,3 @@ func (l Look) Tenures(validators []*poolstate.Validator, take func(position int,
 
 // CheckCurrent fails if the look has gone by a log that may be old.
 func (l Look) CheckCurrent() error { return l.c.CheckCurrent() }
-
-// Customer returns whom a validator earns for: its withdrawal address, which the log has only for a generated key.
-func (l Look) Customer(v *poolstate.Validator) string {
-	if v.Imported() {
-		return ""
-	}
-	return v.Credentials.Address().String()
-}
