@@ -1424,6 +1424,7 @@ No check, limit or seed has changed. A second reader found this **as strict**: e
 | Test | Change | Why |
 |---|---|---|
 | The walk-throughs of an operator, a pool, a shared store and a migration | Their steps moved from `docs/` to `e2e/testdata/walkthroughs/`, with every command and expected line, four of which have the new words for auto-replace. `TestThePagesShowOnlyStepsOfAWalkThrough` holds the pages' excerpts to them | The pages show only the commands that a user types |
+| `TestOperatorsWalkThrough` | One more step: before Alice leaves, her folder is deleted and restored by `splitkey restore` | The page shows that command |
 | `TestSetupWalkThrough` | It runs `docs/getting-started.md`: the same steps under other names, with the pool's password from the environment | The other pages' examples use those names |
 | `TestTheCatalogueIsInTheDocuments`, `TestTheDocumentListsEveryCause`, and the documents' halves of `TestEachConcernHasARowHere` and `TestEveryKeyOfTheFileIsASetting` | Replaced by the `TestReference…` tests, which compare whole generated pages | The tables are now made from the code |
 | `TestTheReadmeListsExactlyTheMarkedBugs` | It is `TestTheLimitsListExactlyTheMarkedBugs`, and reads `docs/limits.md` | The known issues have moved there |
