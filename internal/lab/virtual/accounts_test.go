@@ -3,6 +3,8 @@ package virtual_test
 import (
 	"context"
 	"log/slog"
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
 
@@ -83,6 +85,30 @@ func TestAccountsExplainMissesAndKeepAnOperatorThatLeft(t *testing.T) {
 					n.T.Errorf("want %d epochs of %d validators, and got %+v", epochs, validators, row)
 				}
 			}
+		}
+	})
+}
+
+func TestAccountsTakeNoShortListOfValidatorsForZero(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "{slots_per_epoch: 4, slots: 28, proposal_share: 0}"}, func(n *virtual.Network) {
+		n.RunTo(26)
+		dir, epoch := n.T.TempDir(), n.Chain.EpochOf(n.Slot(0))+1
+		query := accounts.Query{By: accounts.ByValidator, From: &epoch, To: &epoch}
+		for _, kept := range []int{0, 5} {
+			remove := n.Pool.Node.Use(virtual.On("/validators", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+				if !strings.Contains(r.URL.Path, "/head/") {
+					next = virtual.Edit("", func(answer virtual.Object) { answer["data"] = answer["data"].([]any)[:kept] })(next)
+				}
+				next.ServeHTTP(w, r)
+			}))
+			if r := reportAccounts(n, dir, query); r.Err() == nil {
+				n.T.Errorf("a node that lists %d validators of a past state gives %d rows, and no gap", kept, len(r.Rows))
+			}
+			remove()
+		}
+		if r := reportAccounts(n, dir, query); r.Err() != nil || len(r.Rows) != len(n.Pool.Keys()) {
+			n.T.Errorf("once the node is well, there are %d rows: %v", len(r.Rows), r.Err())
 		}
 	})
 }

@@ -68,7 +68,29 @@ func (n *nodes) Unsettled(ctx context.Context) (_ duty.Epoch, err error) {
 
 func (n *nodes) Read(ctx context.Context, epoch duty.Epoch, asked Asked) (*income.Epoch, error) {
 	n.FeeRecipient = asked.FeeRecipient
-	return n.Reader.Read(ctx, epoch, asked.Indices)
+	read, err := n.Reader.Read(ctx, epoch, asked.Indices)
+	if err != nil {
+		return nil, err
+	}
+	return read, n.checkWhole(ctx, read, asked.Indices)
+}
+
+// checkWhole fails if a node has cut its list of validators short. The reader takes the missing ones to be not yet
+// deposited, but we ask only about those that were activated. So each must have exited, or been slashed.
+func (n *nodes) checkWhole(ctx context.Context, read *income.Epoch, indices []duty.ValidatorIndex) error {
+	absent := slices.DeleteFunc(slices.Clone(indices), func(index duty.ValidatorIndex) bool {
+		return len(read.Validators) > 0 && index <= read.Validators[len(read.Validators)-1].Index
+	})
+	accounts, err := n.Node.Accounts(ctx, absent)
+	if err != nil {
+		return err
+	}
+	ended := slices.DeleteFunc(accounts, func(a beacon.Account) bool { return !a.Validator.Slashed && a.Validator.Exit > read.Epoch })
+	if len(ended) < len(absent) {
+		n.Forget(read.Epoch) // a draft would repeat the answer
+		return fmt.Errorf("epoch %d: the beacon node has left out %d active validators", read.Epoch, len(absent)-len(ended))
+	}
+	return nil
 }
 
 func (n *nodes) Listings(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]Listing, error) {
