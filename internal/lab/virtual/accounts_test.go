@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -109,6 +110,36 @@ func TestAccountsTakeNoShortListOfValidatorsForZero(t *testing.T) {
 		}
 		if r := reportAccounts(n, dir, query); r.Err() != nil || len(r.Rows) != len(n.Pool.Keys()) {
 			n.T.Errorf("once the node is well, there are %d rows: %v", len(r.Rows), r.Err())
+		}
+	})
+}
+
+func TestAccountsOfAnImportedKeyHaveJustTheEpochsInWhichThePoolSigned(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{validators: 2, slots_per_epoch: 4, slots: 68, proposal_share: 0}", Allow: mayMissDuties}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(0.7)
+		secrets, keys := importNew(n, 2)
+		n.RunTo(28.7)
+		must(0, n.Lab.Depart(n.T.Context(), chain.Departure{Key: keys[1], Caller: chain.BareKeysAddress}))
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			_, outcome, err := p.Stop(ctx, secrets[:1])
+			return outcome, err
+		})
+		n.RunTo(67.7)
+		first := n.Chain.EpochOf(n.Slot(0))
+		r := reportAccounts(n, n.T.TempDir(), accounts.Query{By: accounts.ByValidator, From: &first})
+		if r.Err() != nil || len(r.Rows) != 4 {
+			n.T.Fatalf("%v: %+v", r.Err(), r.Rows)
+		}
+		books := must(n.Lab.Books(n.T.Context(), first, r.To))
+		// The doppelganger check passes late in an epoch's first slot, in which the key that then exits was to attest.
+		for i, missed := range []int64{0, 1} {
+			row := r.Rows[2+i]
+			landed := int64(books.Validators[*row.Index].Attestations.Landed)
+			if row.Figures[accounts.AttestationsDue] != landed+missed || row.Figures.Missed() != missed {
+				n.T.Errorf("validator %d has landed %d attestations, and has the figures %v", *row.Index, landed, row.Figures)
+			}
 		}
 	})
 }
