@@ -263,3 +263,23 @@ func TestALostConnectionIsNotTakenForADamagedStore(t *testing.T) {
 		}
 	}
 }
+
+func TestReadersRunWhileAWriterHasTheSharedStore(t *testing.T) {
+	t.Parallel()
+	s := startSharedPool(t, 20)
+	key, file := s.cluster().Validators[0].PublicKey, filepath.Join(t.TempDir(), "validators.csv")
+	check(os.WriteFile(file, fmt.Appendf(nil, "pubkey,customer\n%v,Acme\n", key), 0o600))
+	if s.command(s.folders[0], "settings", "apply", file, "--yes") != 0 {
+		t.Fatal("the customer was not saved")
+	}
+	writer := must(store.Open(t.Context(), s.server.url, s.definition.ID(), func() {}))
+	defer func() { check(writer.Close()) }()
+	flags := []string{"--dir", s.folders[3], "--store", s.server.url, "--beacon", s.flags[slices.Index(s.flags, "--beacon")+1]}
+	flags = append(flags, "--password-file", s.flags[slices.Index(s.flags, "--password-file")+1], "--json")
+	for reader, want := range map[string]string{"status": key.String(), "policy": `"fee_recipient"`, "settings list": `"Acme"`, "log": `"create"`} {
+		output, _ := splitkey(t, "", slices.Concat([]string{"pool"}, strings.Fields(reader), flags)...)
+		if !strings.Contains(output, want) || strings.Contains(output, "Waiting") {
+			t.Errorf("pool %s: %.2000s", reader, output)
+		}
+	}
+}

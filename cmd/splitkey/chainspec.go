@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -22,8 +23,24 @@ func chainSpecCommand(o *options) *cobra.Command {
 	return cmd
 }
 
+type chainSpecResult struct {
+	Fingerprint   string    `json:"chain_spec"`
+	Network       duty.Root `json:"network"`
+	GenesisTime   uint64    `json:"genesis_time"`
+	SlotMS        uint64    `json:"slot_ms"`
+	SlotsPerEpoch uint64    `json:"slots_per_epoch"`
+	NeedsRestart  bool      `json:"needs_restart,omitempty"` // the operator had confirmed another
+}
+
+func resultOfSpec(network duty.Network, spec duty.ChainSpec) *chainSpecResult {
+	return &chainSpecResult{
+		Fingerprint: manifest.Fingerprint(network, spec), Network: network.GenesisValidatorsRoot,
+		GenesisTime: uint64(spec.GenesisTime), SlotMS: uint64(spec.SlotMS), SlotsPerEpoch: uint64(spec.SlotsPerEpoch),
+	}
+}
+
 func showChainSpecCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "show URL",
 		Short:   "Print what a beacon node says that its chain spec is, with the fingerprint",
 		Example: "  splitkey chain-spec show http://localhost:5052",
@@ -31,11 +48,14 @@ func showChainSpecCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, urls []string) error {
 			claim, err := cli.ReadClaims(cmd.Context(), urls)
 			if err == nil {
+				cli.Return(cmd, resultOfSpec(claim.Network, claim.Spec))
 				cli.Say(cmd, "%s", cli.DescribeChainSpec(claim.Network, claim.Spec))
 			}
 			return err
 		},
 	}
+	cli.Returns[chainSpecResult](cmd)
+	return cmd
 }
 
 func confirmChainSpecCommand(o *options) *cobra.Command {
@@ -64,10 +84,13 @@ An operator that waits for its chain spec takes it up at once. One that had anot
 			return err
 		}
 		cli.Say(cmd, "%s has chain spec %s.", o.path(operator.RecordFile), manifest.Fingerprint(before.Network, spec))
-		if before.ChainSpec().Contradicts(spec) {
+		result := resultOfSpec(before.Network, spec)
+		cli.Return(cmd, result)
+		if result.NeedsRestart = before.ChainSpec().Contradicts(spec); result.NeedsRestart {
 			cli.Say(cmd, "It had another before. Restart the operator, and hand the new record to your pools.")
 		}
 		return nil
 	}
+	cli.Returns[chainSpecResult](cmd)
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -16,11 +17,11 @@ import (
 func (o *options) checkUnused(names ...string) error {
 	for _, name := range names {
 		if name == sharedb.File && o.has(name) && !o.has(operator.RecordFile) {
-			return fmt.Errorf("%s exists already, so nothing was changed; "+
+			return cli.Conflict.Errorf("%s exists already, so nothing was changed; "+
 				"`splitkey record` writes the %s that the folder lacks", o.path(name), operator.RecordFile)
 		}
 		if o.has(name) {
-			return fmt.Errorf("%s exists already, so nothing was changed; to start anew, "+
+			return cli.Conflict.Errorf("%s exists already, so nothing was changed; to start anew, "+
 				"name another folder with --dir", o.path(name))
 		}
 	}

@@ -198,7 +198,9 @@ func TestEveryFormatHasASampleAndIsListedWithItsVersion(t *testing.T) {
 	var printed strings.Builder
 	version := cli.VersionCommand()
 	version.SetOut(&printed)
-	version.Run(version, nil)
+	if err := version.RunE(version, nil); err != nil {
+		t.Fatal(err)
+	}
 	for _, s := range codec.Schemas() {
 		if !stored[samples.Name(s)+".cbor"] {
 			t.Errorf("no testdata folder has %s.cbor: add a test with samples.Check", samples.Name(s))

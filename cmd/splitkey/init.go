@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +21,11 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
+type operatorMade struct {
+	recordResult
+	New bool `json:"new"` // false if an earlier command has made it
+}
+
 func initCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
@@ -28,7 +35,8 @@ password.
 The operator record, record.json, is public. The beacon node must be up, because the operator learns its network from
 it.
 If that network is not built in, you are asked to confirm its chain spec: see "splitkey chain-spec --help".
-The settings that are given here, by flag or variable, are written to config.yaml.`,
+The settings that are given here, by flag or variable, are written to config.yaml.
+The same command again changes nothing.`,
 		Example: `  splitkey init --dir alice --name alice --address alice.example.org:7535 \
     --beacon http://localhost:5052 --capacity 500 --label provider=acme --label region=eu`,
 		Args: cobra.NoArgs,
@@ -37,17 +45,50 @@ The settings that are given here, by flag or variable, are written to config.yam
 	newOperatorFlags(cmd, &record)
 	cli.RequireFlags(cmd, "name", "address", "capacity")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if made, err := o.madeAlready(cmd, record); err != nil {
+			return err
+		} else if made != nil {
+			cli.Say(cmd, "Operator %s exists already, so nothing was changed.", made.Name)
+			cli.Return(cmd, operatorMade{o.resultOf(*made), false})
+			return nil
+		}
 		config, err := o.prepareOperator(cmd, &record)
 		if err != nil {
 			return err
 		}
-		if _, err := o.makeOperator(cmd, record, config); err != nil {
+		made, err := o.makeOperator(cmd, record, config)
+		if err != nil {
 			return err
 		}
+		cli.Return(cmd, operatorMade{o.resultOf(made), true})
 		cli.Say(cmd, "Hand %s to pools.", o.path(operator.RecordFile))
 		return nil
 	}
+	cli.Returns[operatorMade](cmd)
 	return cmd
+}
+
+// madeAlready returns the folder's operator if the command line asks for just that, with its password. Otherwise it returns nil.
+// It writes the operator record, if the first init was killed before that.
+func (o *options) madeAlready(cmd *cobra.Command, asked manifest.OperatorRecord) (*manifest.OperatorRecord, error) {
+	config, unfit := firstConfig(cmd, asked.Address)
+	if isCandidate := unfit == nil && o.has(sharedb.File) && config.IsSavedIn(o.path(operator.ConfigFile)); !isCandidate {
+		return nil, nil
+	}
+	db, err := o.openShareDB(config)
+	if err != nil {
+		return nil, fmt.Errorf("%s exists already, so nothing was changed: %w", o.path(sharedb.File), err)
+	}
+	made := operator.LatestRecord(o.dir, db.Contents())
+	if made.Name != asked.Name || made.ID != cmp.Or(asked.ID, made.ID) || made.Capacity != asked.Capacity ||
+		!slices.Equal(made.Addresses(), asked.Addresses()) || !maps.Equal(made.Labels, asked.Labels) ||
+		wantsTPM(cmd) != (made.TPMIndex != 0) {
+		return nil, nil
+	}
+	if err := operator.CheckRecordName(o.dir); err != nil || o.has(operator.RecordFile) {
+		return &made, err
+	}
+	return &made, manifest.Save(o.path(operator.RecordFile), made)
 }
 
 // newOperatorFlags are for a command that makes an operator.

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/keeper"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // usualCapacity is a new operator's capacity, unless its person or its pool's invitation asks for another.
@@ -50,6 +54,9 @@ If join is interrupted, run it again.`,
 		if err := o.join(cmd, link, wanted, *noRun); err != nil {
 			return err
 		}
+		if err := o.returnServed(cmd); err != nil {
+			return err
+		}
 		if o.isRunning() {
 			cli.Say(cmd, "The operator is running already, and needs no restart.")
 			return nil
@@ -63,6 +70,8 @@ If join is interrupted, run it again.`,
 			o.dir)
 		return o.run(cmd)
 	}
+	cli.Returns[servedResult](cmd)
+	cli.Returns[runResult](cmd) // in its worker
 	return cmd
 }
 
@@ -82,7 +91,11 @@ func (o *options) checkPassword(cmd *cobra.Command) error {
 
 func (o *options) join(cmd *cobra.Command, link invitation.Link, wanted manifest.OperatorRecord, noRun bool) error {
 	terms, err := link.Terms(cmd.Context())
-	if err != nil {
+	if err != nil && o.hasJoinedBy(link) { // a link ends once its operators have come
+		cli.Say(cmd, "The link has ended, and this operator has joined by it already.")
+		_, err = o.operatorFor(cmd, terms, wanted)
+		return err
+	} else if err != nil {
 		return err
 	}
 	cli.Say(cmd, "The invitation is from the pool %s, whose stake is withdrawn to %s.",
@@ -115,7 +128,21 @@ func (o *options) join(cmd *cobra.Command, link invitation.Link, wanted manifest
 	if definition.Name != terms.Pool || definition.Withdrawal.String() != terms.Withdrawal {
 		return errors.New("the pool's definition is not what its invitation said, so the pool is not served")
 	}
+	if err := disk.Save(o.noteOf(link), []byte(definition.ID().String())); err != nil {
+		return err
+	}
 	return o.serve(cmd, record, served, definition)
+}
+
+// noteOf returns the path of the file that has the id of the pool to which a link has led.
+func (o *options) noteOf(link invitation.Link) string {
+	return filepath.Join(o.path(operator.PoolsDir), fmt.Sprintf("%.8x.link", sha256.Sum256([]byte(link.String()))))
+}
+
+func (o *options) hasJoinedBy(link invitation.Link) bool {
+	noted, _ := os.ReadFile(o.noteOf(link))
+	served, _ := o.served()
+	return o.has(sharedb.File) && slices.ContainsFunc(served, func(d manifest.PoolDefinition) bool { return d.ID().String() == string(noted) })
 }
 
 // operatorFor returns the record of the folder's operator. In a new folder, it makes the operator first.

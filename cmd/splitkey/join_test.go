@@ -36,7 +36,6 @@ func (s *shell) start(line, input string) *job {
 	}
 	log, err := os.CreateTemp(".", "*.log")
 	s.must(err)
-	cmd.SetArgs(strings.Fields(strings.ReplaceAll(line, "BEACON", s.beacon)))
 	cmd.SetIn(strings.NewReader(input))
 	cmd.SetOut(log)
 	cmd.SetErr(log)
@@ -49,7 +48,7 @@ func (s *shell) start(line, input string) *job {
 	s.Cleanup(j.interrupt)
 	go func() {
 		defer close(j.ended)
-		j.err = cmd.ExecuteContext(ctx)
+		j.err = cli.Execute(ctx, cmd, strings.Fields(strings.ReplaceAll(line, "BEACON", s.beacon)))
 		_ = log.Close()
 	}()
 	return j

@@ -32,6 +32,8 @@ func TestAnOperatorsMistakesLoseNothing(t *testing.T) {
 	s.ok(initOperator("a")+" --label region=eu", "Made operator a")
 	vault, record := s.read("a/keys.vault"), s.read("a/record.json")
 	s.fails(initOperator("a"), "exists already")
+	s.fails(initOperator("a")+" --label region=eu --password-file second", "wrong password")
+	s.ok(initOperator("a")+" --label region=eu", "exists already")
 	s.fails("run --dir a --password-file second", "wrong password")
 	s.fails("record --dir a --capacity 9 --password-file second", "wrong password")
 	s.fails("record --dir a --capacity -1", "below zero")

@@ -5,8 +5,13 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
+
+type passwordResult struct {
+	Vault string `json:"vault"`
+}
 
 func passwordCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,10 +43,12 @@ Backups keep the old password. If somebody else may know it, destroy them, and a
 		if err != nil {
 			return err
 		}
+		cli.Return(cmd, passwordResult{o.path(sharedb.File)})
 		cli.Say(cmd, "The vault has the new password.")
 		cli.Say(cmd, "Before you start the operator, put the new password where the operator reads it.")
 		cli.Say(cmd, "Then run `splitkey backup` to a new file. It says when the older backups can be destroyed.")
 		return nil
 	}
+	cli.Returns[passwordResult](cmd)
 	return cmd
 }

@@ -63,7 +63,10 @@ func TestInitRefusesWhatWouldBeRegretted(t *testing.T) {
 	s.fails(initPoolOf("p", "f1", "f2", "f3")+guardianOf("p"), "needs four operators")
 	s.fails(initPoolOf("p", "f1", "f2", "f3", "f3")+guardianOf("p"), "lists an operator twice")
 	s.ok(s.initPool("p"), strings.ToLower(withdrawal))
-	s.fails(s.initPool("p"), "exists already")
+	s.ok(s.initPool("p"), "exists already")
+	s.guardianKey("another")
+	s.fails(initPoolOf("p", s.founders()...)+guardianOf("another"), "with another guardian")
+	s.refuses(s.initPool("p"), []mistake{{"--delay 1h", "exists already"}, {"--password-file second", "wrong password"}})
 	s.refuses(initPoolOf("q", s.founders()...), []mistake{
 		{"", "guardian"},
 		{"--guardian q.guardian --guardian-password-file password", "a password of its own"},

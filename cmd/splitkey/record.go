@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -24,6 +25,22 @@ func recordFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 	cmd.Flags().IntVar(&record.Capacity, "capacity", 0, "the most validators to serve, for all pools together")
 	cmd.Flags().StringToStringVar(&record.Labels, "label", nil, "a `NAME=VALUE` for something that can make several "+
 		"operators fail together, such as provider=acme; repeat the flag for more")
+}
+
+// recordResult is what the operator record says.
+type recordResult struct {
+	Name      string             `json:"name"`
+	ID        cluster.OperatorID `json:"id"`
+	Identity  manifest.Key       `json:"identity"`
+	Addresses []string           `json:"addresses"`
+	Capacity  int                `json:"capacity"`
+	Labels    map[string]string  `json:"labels,omitempty"`
+	Sequence  int                `json:"sequence"`
+	File      string             `json:"record"`
+}
+
+func (o *options) resultOf(r manifest.OperatorRecord) recordResult {
+	return recordResult{r.Name, r.ID, r.Identity, r.Addresses(), r.Capacity, r.Labels, r.Sequence, o.path(operator.RecordFile)}
 }
 
 func recordCommand(o *options) *cobra.Command {
@@ -78,6 +95,7 @@ A label with no value is removed. With no flag, the record is written again as i
 		return o.whileStopped(func() error {
 			record, err := o.reissueRecord(config, amend)
 			if err == nil {
+				cli.Return(cmd, o.resultOf(record))
 				cli.Say(cmd, "Wrote sequence number %d of %s: %s, capacity %d. The operator listens on %s, as %s says.",
 					record.Sequence, o.path(operator.RecordFile), strings.Join(record.Addresses(), " and "),
 					record.Capacity, config.Listen, operator.ConfigFile)
@@ -85,6 +103,7 @@ A label with no value is removed. With no flag, the record is written again as i
 			return err
 		})
 	}
+	cli.Returns[recordResult](cmd)
 	return cmd
 }
 

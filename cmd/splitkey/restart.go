@@ -14,10 +14,18 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
+
+type restartResult struct {
+	Release  string    `json:"release"`
+	Before   string    `json:"release_before"`
+	FromSlot duty.Slot `json:"signs_from_slot"`
+	ProvenBy string    `json:"proven_by"` // empty if the start is not proven
+}
 
 func restartCommand(o *options) *cobra.Command {
 	const short = "Have the running operator start again from its program file, as after an upgrade"
@@ -56,6 +64,7 @@ If config.yaml is bad, or the new program cannot run under this keeper, nothing 
 		if err != nil {
 			return err
 		}
+		cli.Return(cmd, restartResult{after.Profile.Release, before.Profile.Release, after.StartSlot + 1, after.ProvenBy})
 		cli.Say(cmd, "Restarted: %s, after %s. It signs from slot %d on.",
 			buildinfo.Sanitise(after.Profile.Release), buildinfo.Sanitise(before.Profile.Release), after.StartSlot+1)
 		if after.ProvenBy == "" {
@@ -63,6 +72,7 @@ If config.yaml is bad, or the new program cannot run under this keeper, nothing 
 		}
 		return nil
 	})
+	cli.Returns[restartResult](cmd)
 	return cmd
 }
 

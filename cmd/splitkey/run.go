@@ -27,6 +27,11 @@ SIGTERM or Ctrl-C stops the operator once the slot's duties are done.
 Near an epoch's edge, it first waits until the next epoch's plans are written.
 That takes four slots at most, and a second signal stops it at once. SIGHUP reloads config.yaml.`
 
+// runResult is printed once the operator has stopped. Its log goes to the standard error, in its log_format.
+type runResult struct {
+	Stopped bool `json:"stopped"`
+}
+
 func runCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run",
@@ -39,11 +44,15 @@ func runCommand(o *options) *cobra.Command {
 		},
 	}
 	settingFlags(cmd)
+	cli.Returns[runResult](cmd)
 	return cmd
 }
 
 // run runs the folder's operator until it is stopped: as its keeper, or as a worker of that keeper.
 func (o *options) run(cmd *cobra.Command) error {
+	if keeper.IsWorker() {
+		cli.DropJSON(cmd)
+	}
 	config, err := o.config(cmd)
 	if err != nil {
 		return err
@@ -57,6 +66,7 @@ func (o *options) run(cmd *cobra.Command) error {
 		err = o.work(cmd, config, log)
 	}
 	if err == nil {
+		cli.Return(cmd, runResult{Stopped: true})
 		return nil
 	}
 	if exit, silent := errors.AsType[keeper.ExitError](err); silent {

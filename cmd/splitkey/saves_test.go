@@ -40,8 +40,12 @@ func TestAnInitThatWasKilledCanBeFinished(t *testing.T) {
 	record := s.newOperator("alice")
 
 	s.must(os.Remove("alice/record.json"))
-	s.fails(initOperator("alice"), "`splitkey record` writes")
+	s.fails(initOperator("alice")+" --capacity 6", "`splitkey record` writes")
 	s.ok("record --dir alice", record.Name)
+	s.must(os.Remove("alice/record.json"))
+	if again := s.newOperator("alice"); again.Signature != record.Signature {
+		t.Error("the same init has written another record")
+	}
 	s.ok("validators --dir alice", "")
 }
 

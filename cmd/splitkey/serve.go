@@ -14,6 +14,26 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
+type servedResult struct {
+	Operator recordResult             `json:"operator"`
+	Pools    cli.List[cli.PoolResult] `json:"pools"` // all that it serves now
+}
+
+// returnServed prints at once, since join goes on to run the operator.
+func (o *options) returnServed(cmd *cobra.Command) error {
+	record, err := o.operatorsRecord()
+	if err != nil {
+		return err
+	}
+	result := servedResult{Operator: o.resultOf(record)}
+	for _, path := range manifest.Files(o.path(operator.PoolsDir)) {
+		if definition, err := manifest.LoadPoolDefinition(path); err == nil { // otherwise that pool is not served
+			result.Pools = append(result.Pools, cli.ResultOfPool(definition))
+		}
+	}
+	return cli.ReturnNow(cmd, result)
+}
+
 func serveCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve [DEFINITION.json]",
@@ -32,13 +52,13 @@ it resumes only in an epoch in which 2f+1 other members of the committee plan.`,
 	stop := cmd.Flags().String("stop", "", "stop serving the pool with this `NAME`")
 	forwarders := cmd.Flags().StringArray("relay", nil, "behind NAT, be reached at first through the operator with this "+
 		"`RECORD.json`; needed if the pool's founders can no longer be called")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	change := func(cmd *cobra.Command, args []string) error {
 		record, err := o.operatorsRecord()
 		switch {
 		case err != nil:
 			return err
 		case *stop != "" && len(args) > 0:
-			return errors.New("give either a pool definition or --stop")
+			return cli.Usage.Errorf("give either a pool definition or --stop")
 		case *stop != "":
 			return o.stopServing(cmd, *stop)
 		}
@@ -62,6 +82,13 @@ it resumes only in an epoch in which 2f+1 other members of the committee plan.`,
 		}
 		return nil
 	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := change(cmd, args); err != nil {
+			return err
+		}
+		return o.returnServed(cmd)
+	}
+	cli.Returns[servedResult](cmd)
 	return cmd
 }
 
@@ -111,7 +138,7 @@ func (o *options) serve(
 		}
 		// A thief of the hot key would offer just such a definition, which names the thief's own guardian key.
 		if strings.EqualFold(other.Name, definition.Name) || other.HotKey == definition.HotKey {
-			return fmt.Errorf("this pool definition has the name or the key of %s, which is served already, "+
+			return cli.Conflict.Errorf("this pool definition has the name or the key of %s, which is served already, "+
 				"but is not the same: "+
 				"if the pool itself confirms the change, first run `splitkey serve --stop %[1]s`", other.Name)
 		}
@@ -124,14 +151,21 @@ func (o *options) serve(
 	return nil
 }
 
+// stoppedSuffix ends the name of a definition that is no longer served. It tells a repeated --stop from a mistyped one.
+const stoppedSuffix = ".stopped"
+
 func (o *options) stopServing(cmd *cobra.Command, name string) error {
 	file := filepath.Base(name + ".json")
 	if !o.has(filepath.Join(operator.PoolsDir, file)) {
+		if o.has(filepath.Join(operator.PoolsDir, file+stoppedSuffix)) {
+			cli.Say(cmd, "Requests from %s are refused already.", name)
+			return nil
+		}
 		return fmt.Errorf("no pool called %q is served; `splitkey serve` lists those that are", name)
 	}
 	fs, err := disk.OS(o.path(operator.PoolsDir))
 	if err == nil {
-		err = errors.Join(fs.Remove(file), fs.SyncDir())
+		err = errors.Join(fs.Rename(file, file+stoppedSuffix), fs.SyncDir())
 	}
 	if err == nil {
 		cli.Say(cmd, "Requests from %s are now refused. Any validators that it still has here keep running, "+

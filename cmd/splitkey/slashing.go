@@ -28,6 +28,11 @@ func slashingCommand(o *options) *cobra.Command {
 		slashingImportCommand(o), slashingExportCommand(o))
 }
 
+type historyResult struct {
+	File       string `json:"file"`
+	Validators int    `json:"validators"`
+}
+
 func slashingImportCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "import HISTORY.json",
@@ -57,9 +62,14 @@ is.`,
 					return err
 				}
 			}
-			return o.importHistory(cmd, history)
+			if err := o.importHistory(cmd, history); err != nil {
+				return err
+			}
+			cli.Return(cmd, historyResult{args[0], len(history)})
+			return nil
 		})
 	}
+	cli.Returns[historyResult](cmd)
 	return cmd
 }
 
@@ -127,6 +137,7 @@ It covers nothing later: stop the committee, not only this operator, before anot
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return o.exportHistory(cmd, args[0], *diskOnly)
 	}
+	cli.Returns[historyResult](cmd)
 	return cmd
 }
 
@@ -183,6 +194,7 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 		return migrate.MarshalInterchange(history, network.GenesisValidatorsRoot)
 	})
 	if err == nil {
+		cli.Return(cmd, historyResult{path, len(history)})
 		cli.Say(cmd, "Wrote the history of %s to %s. It does not cover what is signed from now on.",
 			cli.Counted(len(history), "validator"), path)
 		cli.Say(cmd, "If this folder is back from a backup, it knows later validators only once the operator has run, "+

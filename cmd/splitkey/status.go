@@ -132,6 +132,9 @@ func (o *options) withOperator(do func(*cobra.Command, *monitor.Client) error) f
 			return fmt.Errorf("%s is no operator's folder: name one with --dir. For a pool, see `splitkey pool status`",
 				filepath.Clean(o.dir))
 		}
+		if errors.Is(err, monitor.ErrNotRunning) || errors.Is(err, monitor.ErrHung) {
+			return cli.NotRunning.Wrap(operator.ExplainSilence(o.dir, err))
+		}
 		return operator.ExplainSilence(o.dir, err)
 	}
 }

@@ -11,12 +11,25 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/typed"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
+
+type verifiedResult struct {
+	cli.PoolResult
+	Addresses  []duty.Address `json:"withdrawal_addresses"`
+	Validators int            `json:"validators"`
+	Operators  int            `json:"operators"`
+	Records    uint64         `json:"records"`
+	Word       anchor.Word    `json:"word"`
+	Lacking    int            `json:"lacking_certificates"`
+	Deposits   int            `json:"deposits"`
+}
 
 func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -62,8 +75,14 @@ you know.`,
 				return fmt.Errorf("%s: %w", path, err)
 			}
 		}
+		cli.Return(cmd, verifiedResult{
+			PoolResult: cli.ResultOfPool(file.Definition), Addresses: state.WithdrawalAddresses(),
+			Validators: len(file.Validators), Operators: len(state.Operators), Records: state.Records, Word: state.Word,
+			Lacking: file.Lacks(state), Deposits: len(seen),
+		})
 		return nil
 	}
+	cli.Returns[verifiedResult](cmd)
 	return cmd
 }
 

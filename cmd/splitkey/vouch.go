@@ -28,6 +28,10 @@ Your word holds until the next start, pause or jump of the clock.
 	vouchPhrase = "my disk is current"
 )
 
+type vouchResult struct {
+	Vouched bool `json:"vouched"`
+}
+
 func vouchCommand(o *options) *cobra.Command {
 	var despiteSwitch bool
 	cmd := &cobra.Command{
@@ -56,6 +60,7 @@ func vouchCommand(o *options) *cobra.Command {
 			if err := client.Vouch(cmd.Context()); err != nil {
 				return err
 			}
+			cli.Return(cmd, vouchResult{Vouched: true})
 			cmd.Println("Vouched. The operator now plans by its disk alone. " +
 				"`splitkey status` shows whether they have one now.")
 			return nil
@@ -65,6 +70,7 @@ func vouchCommand(o *options) *cobra.Command {
 	// beside the new members. Set it only if the handover is stuck. Its gain was not measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&despiteSwitch, "despite-switch", false,
 		"also vouch for validators whose move or stop is overdue; each that this operator has ever handed over gets SLASHED")
+	cli.Returns[vouchResult](cmd)
 	return cmd
 }
 

@@ -1428,3 +1428,5 @@ No check, limit or seed has changed. A second reader found this **as strict**: e
 | `TestSetupWalkThrough` | It runs `docs/getting-started.md`: the same steps under other names, with the pool's password from the environment | The other pages' examples use those names |
 | `TestTheCatalogueIsInTheDocuments`, `TestTheDocumentListsEveryCause`, and the documents' halves of `TestEachConcernHasARowHere` and `TestEveryKeyOfTheFileIsASetting` | Replaced by the `TestReference…` tests, which compare whole generated pages | The tables are now made from the code |
 | `TestTheReadmeListsExactlyTheMarkedBugs` | It is `TestTheLimitsListExactlyTheMarkedBugs`, and reads `docs/limits.md` | The known issues have moved there |
+| `TestAnInitThatWasKilledCanBeFinished` | After the loss of `record.json`, the same `init` must now succeed and write the same record. The old refusal is still checked, with another capacity | A command must be safe to repeat |
+| `TestInitRefusesWhatWouldBeRegretted` | The same `pool init` must now succeed. Another delay, guardian or password must fail | Likewise |

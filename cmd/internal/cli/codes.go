@@ -22,6 +22,7 @@ const (
 	Conflict     Code = "conflict"       // something else is there already
 	Busy         Code = "busy"           // another process holds the folder or the store
 	Unsigned     Code = "needs_guardian" // a mandate lacks signatures
+	Exported     Code = "needs_wallet"   // transactions were written for another wallet to send
 	Behind       Code = "behind"         // the folder's copy of the log may lack records
 	Incomplete   Code = "incomplete"     // the work failed for some validators
 	Gaps         Code = "gaps"           // the accounts lack some epochs of a report
@@ -33,16 +34,20 @@ const (
 type codedError struct {
 	error
 	code Code
+	file string
 }
 
 func (e codedError) Unwrap() error { return e.error }
 
 // Wrap gives an error this code. It returns nil for nil.
-func (c Code) Wrap(err error) error {
+func (c Code) Wrap(err error) error { return c.WrapFile(err, "") }
+
+// WrapFile is Wrap for a command that has left a file with which to go on.
+func (c Code) WrapFile(err error, path string) error {
 	if err == nil {
 		return nil
 	}
-	return codedError{err, c}
+	return codedError{err, c, path}
 }
 
 // Errorf is fmt.Errorf with this code.
@@ -84,10 +89,13 @@ type Failure struct {
 	Error struct {
 		Code    Code   `json:"code"`
 		Message string `json:"message"`
+		File    string `json:"file,omitempty"`
 	} `json:"error"`
 }
 
 func describeFailure(err error, args []string) (f Failure) {
 	f.Error.Code, f.Error.Message = CodeOf(err), redactURLs(err.Error(), args)
+	coded, _ := errors.AsType[codedError](err)
+	f.Error.File = coded.file
 	return f
 }

@@ -60,3 +60,17 @@ func DescribeDefinition(cmd *cobra.Command, d manifest.PoolDefinition) {
 	Say(cmd, "  it began with       %s, a guardian of %d of %s, and a delay of %v",
 		Counted(len(d.Operators), "operator"), d.Guardian.Threshold, Counted(len(d.Guardian.Keys), "key"), d.Delay)
 }
+
+// PoolResult is DescribeDefinition for a program.
+type PoolResult struct {
+	Name       string          `json:"name"`
+	ID         manifest.Digest `json:"pool_id"`
+	Withdrawal duty.Address    `json:"withdrawal_address"`
+	Network    duty.Root       `json:"network"`
+	ChainSpec  string          `json:"chain_spec"`
+}
+
+// ResultOfPool returns what a program should compare of a pool definition.
+func ResultOfPool(d manifest.PoolDefinition) PoolResult {
+	return PoolResult{d.Name, d.ID(), d.Withdrawal, d.Network.GenesisValidatorsRoot, manifest.Fingerprint(d.Network, d.ChainSpec)}
+}

@@ -49,6 +49,7 @@ func (l List[T]) MarshalJSON() ([]byte, error) { return json.Marshal(append([]T{
 type execution struct {
 	began   bool // the command line was accepted
 	result  any
+	settled bool // ReturnNow has had the last word
 	printed bool
 }
 
@@ -66,12 +67,18 @@ func executionOf(cmd *cobra.Command) *execution {
 
 // Return sets a command's result, in place of any earlier one. With --json, Execute prints it when the command ends,
 // also if the command fails. A pointer's target may change until then.
-func Return(cmd *cobra.Command, result any) { executionOf(cmd).result = result }
+func Return(cmd *cobra.Command, result any) {
+	if e := executionOf(cmd); !e.settled {
+		e.result = result
+	}
+}
 
 // ReturnNow is Return for a command that goes on running. With --json, it prints the result at once.
+// Later results are dropped.
 func ReturnNow(cmd *cobra.Command, result any) error {
 	e := executionOf(cmd)
-	e.result = result
+	Return(cmd, result)
+	e.settled = true
 	if !AsJSON(cmd) || e.printed {
 		return nil
 	}

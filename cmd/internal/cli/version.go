@@ -13,34 +13,66 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
+type versionResult struct {
+	Version    string          `json:"version"`
+	Go         string          `json:"go"`
+	Platform   string          `json:"platform"`
+	Links      int             `json:"links"`
+	Requests   int             `json:"pool_requests"`
+	AlsoSpeaks List[string]    `json:"also_speaks"`
+	Vault      string          `json:"vault"`
+	Slashing   int             `json:"slashing_store"`
+	Records    []recordVersion `json:"records"`
+}
+
+type recordVersion struct {
+	Kind     string `json:"kind"`
+	Version  uint64 `json:"version"`
+	ReadOnly bool   `json:"read_only"`
+}
+
 // VersionCommand lists the formats that its program links. alsoSpeaks are those that only one program has.
 func VersionCommand(alsoSpeaks ...string) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "version",
 		Short: "Print the build, and the versions of the formats that it speaks and stores",
 		Long: `Print the build, and the versions of the formats that it speaks and stores.
 Two builds work together if their versions of the links, and of the pool's requests, differ by one at most.
 A build converts the files of the release before it, and refuses any version of a file that it does not list.`,
 		Args: cobra.NoArgs,
-		Run: func(cmd *cobra.Command, _ []string) {
-			Say(cmd, "splitkey %s, built with %s for %s/%s",
-				buildinfo.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-			Say(cmd, "speaks: links %d, pool requests %d", p2p.Version, keyapi.Version)
-			for _, protocol := range alsoSpeaks {
-				Say(cmd, "speaks: %s", protocol)
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			v := versionResult{
+				Version: buildinfo.Version(), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
+				Links: p2p.Version, Requests: keyapi.Version, AlsoSpeaks: alsoSpeaks,
+				Vault: vault.PagedVersion, Slashing: slashing.StoreVersion,
 			}
-			Say(cmd, "stores: vault %s, slashing store %d", vault.PagedVersion, slashing.StoreVersion)
-			Say(cmd, "records:")
 			for _, format := range codec.Schemas() {
-				Say(cmd, "  %s %d", format.Kind, format.Version)
+				v.Records = append(v.Records, recordVersion{format.Kind, format.Version, false})
 				for _, earlier := range format.EarlierVersions() {
-					if format.StillWrites(earlier) {
-						Say(cmd, "  %s %d", format.Kind, earlier)
-					} else {
-						Say(cmd, "  %s %d (read only)", format.Kind, earlier)
-					}
+					v.Records = append(v.Records, recordVersion{format.Kind, earlier, !format.StillWrites(earlier)})
 				}
 			}
+			Show(cmd, v, printVersion)
+			return nil
 		},
+	}
+	Returns[versionResult](cmd)
+	return cmd
+}
+
+func printVersion(cmd *cobra.Command, v versionResult) {
+	Say(cmd, "splitkey %s, built with %s for %s", v.Version, v.Go, v.Platform)
+	Say(cmd, "speaks: links %d, pool requests %d", v.Links, v.Requests)
+	for _, protocol := range v.AlsoSpeaks {
+		Say(cmd, "speaks: %s", protocol)
+	}
+	Say(cmd, "stores: vault %s, slashing store %d", v.Vault, v.Slashing)
+	Say(cmd, "records:")
+	for _, record := range v.Records {
+		if record.ReadOnly {
+			Say(cmd, "  %s %d (read only)", record.Kind, record.Version)
+		} else {
+			Say(cmd, "  %s %d", record.Kind, record.Version)
+		}
 	}
 }

@@ -1,18 +1,16 @@
 package poolcli
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/crypto/sha3"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/input"
 )
 
 // validatorArgs adds --all to a command whose arguments are validators' public keys.
@@ -47,8 +45,8 @@ func parseKeys(args []string) ([]tbls.PublicKey, error) {
 	}
 	keys := make([]tbls.PublicKey, len(words))
 	for i, word := range words {
-		// The launchpad's files have no 0x.
-		if keys[i].UnmarshalText([]byte("0x"+strings.TrimPrefix(strings.ToLower(word), "0x"))) != nil {
+		var isKey bool
+		if keys[i], isKey = input.Key(word); !isKey {
 			return nil, fmt.Errorf("argument %d is no validator's public key, which has 96 hex digits", i+1)
 		}
 	}
@@ -67,28 +65,9 @@ func (a addressFlag) String() string {
 	return a.into.String()
 }
 
-// Set checks the EIP-55 checksum of an address in mixed case, because a wrong withdrawal address cannot be corrected
-// later. It refuses the zero address, which is nobody's, and which the log reads as "none given".
-func (a addressFlag) Set(text string) error {
-	text = strings.TrimSpace(text)
-	if err := a.into.UnmarshalText([]byte(text)); err != nil {
-		return err
-	}
-	if *a.into == (duty.Address{}) {
-		return errors.New("the address is zero, which would burn what is paid to it")
-	}
-	digits, keccak := text[2:], sha3.NewLegacyKeccak256()
-	if digits == strings.ToLower(digits) || digits == strings.ToUpper(digits) {
-		return nil
-	}
-	keccak.Write([]byte(strings.ToLower(digits)))
-	sum := hex.EncodeToString(keccak.Sum(nil))
-	for i, digit := range digits {
-		if unicode.IsLetter(digit) && unicode.IsUpper(digit) != (sum[i] >= '8') {
-			return errors.New("its checksum is wrong, so it has a typing error")
-		}
-	}
-	return nil
+func (a addressFlag) Set(text string) (err error) {
+	*a.into, err = input.Address(text)
+	return err
 }
 
 // buildersFlag is urlsFlag for a policy's builders.

@@ -52,6 +52,7 @@ It abandons a ceremony that has made no progress in 20 tries, or for a day.`,
 		}
 		return o.withNamedOrAll(cmd, *keys, create)
 	}
+	cli.Returns[outcomeResult](cmd)
 	return cmd
 }
 
@@ -69,6 +70,7 @@ func izarAbandonCommand(o *poolOptions) *cobra.Command {
 				"No member has an unfinished ceremony of these validators.")
 		})
 	}
+	cli.Returns[outcomeResult](cmd)
 	return cmd
 }
 

@@ -2,15 +2,18 @@ package poolcli
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/customers"
+	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
@@ -26,6 +29,22 @@ func validatorOptionFlags(cmd *cobra.Command, w *planner.ValidatorOptions) {
 	cli.Check(cmd, "customer", func() error { return customers.CheckName(w.Customer) })
 }
 
+func batchFlag(cmd *cobra.Command, name *string, usage string) {
+	cmd.Flags().StringVar(name, "batch", "", usage)
+	cli.Check(cmd, "batch", func() error {
+		if *name = strings.TrimSpace(*name); *name == "" { // an unset variable must not make validators twice
+			return errors.New("give a name")
+		}
+		return nil
+	})
+}
+
+type planResult struct {
+	Validators []coordinator.NewValidator `json:"validators"`
+	New        bool                       `json:"new"`       // false if an earlier command has planned them
+	Placement  placement.Assessment       `json:"placement"` // of the whole pool
+}
+
 func planCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "plan",
@@ -33,7 +52,9 @@ func planCommand(o *poolOptions) *cobra.Command {
 		Long: `Choose a committee for each new validator:
 within each operator's capacity, evenly, and with no hard label on a third of a committee or more.
 The members are asked to call each other, and an operator that is cut off from the others gets no seat.
-The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
+The plan stays in this folder until "pool create"; "pool discard" gives it up.
+The same command changes nothing while its plan waits, and plans as many again once they are made.
+So a script names each batch with --batch: a batch is planned once, whenever and in whichever folder that is repeated.`,
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
 		Args:    cobra.NoArgs,
 	}
@@ -49,12 +70,13 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 	cmd.Flags().Var(addressFlag{&options.Withdrawal}, "withdrawal-address",
 		"where these validators pay out: one that pool withdrawal-address has added (default: the pool's first)")
 	validatorOptionFlags(cmd, &options)
+	batchFlag(cmd, &options.Batch, "a `NAME` for these validators, such as an order's number, under which they are made only once")
 	o.leaveOutFlag(cmd)
 	names := committeeFlag(cmd)
 	cli.RequireFlags(cmd, "validators")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*counts) != len(*sizes) || slices.Min(*counts) < 1 || slices.Max(*counts) > mostPlanned || *ether == 0 {
-			return fmt.Errorf("give --validators a number from 1 to %d for each --size, and an --amount above zero",
+			return cli.Usage.Errorf("give --validators a number from 1 to %d for each --size, and an --amount above zero",
 				mostPlanned)
 		}
 		var wanted []int
@@ -66,6 +88,14 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
 			}
+			if batch, err := p.PlannedAlready(wanted, members, options); err != nil {
+				return err
+			} else if batch != nil {
+				cli.Return(cmd, planResult{batch, false, p.Assess()})
+				cli.Say(cmd, "Nothing was changed: an earlier command has planned the same %s. "+
+					"`splitkey pool create` makes any that are left.", cli.Counted(len(batch), "validator"))
+				return nil
+			}
 			committees, err := p.ChooseCommittees(ctx, wanted, members)
 			if err == nil {
 				err = p.Plan(committees, options)
@@ -73,8 +103,10 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 			if err != nil {
 				return err
 			}
+			result := planResult{p.Batch(options.Batch), true, p.Assess()}
+			cli.Return(cmd, result)
 			cli.Say(cmd, "%v\nPlanned %s of %d ETH. Make them with `splitkey pool create`.",
-				p.Assess(), cli.Counted(len(wanted), "validator"), *ether)
+				result.Placement, cli.Counted(len(wanted), "validator"), *ether)
 			if *ether < deposit.EtherToActivate {
 				cmd.PrintErrf("WARNING: a validator never starts, and cannot exit, "+
 					"until `splitkey pool top-up` has brought it to %d ETH.\n", deposit.EtherToActivate)
@@ -82,6 +114,7 @@ The plan stays in this folder until "pool create"; "pool discard" gives it up.`,
 			return nil
 		})
 	}
+	cli.Returns[planResult](cmd)
 	return cmd
 }
 
@@ -95,16 +128,25 @@ A deposit is written only once its record is final, and every member has its sha
 After any failure, run it again: it goes on where it stopped, and needs no guardian once the mandate is in the log.`,
 		Args: cobra.NoArgs,
 	}
+	var batch string
+	batchFlag(cmd, &batch, "make only the batch with this `NAME`, and name its keys and deposits also if it is made already")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			if batch != "" {
+				return p.createBatch(ctx, batch)
+			}
 			defer p.recallDeposits()
 			outcome, err := p.Create(ctx)
-			return p.report(outcome, err, func(validators string) { cli.Say(cmd, "Made %s.", validators) },
-				"No planned validator is left to make. `splitkey pool plan` plans more.")
+			return p.reportCreated(outcome, err, "No planned validator is left to make. `splitkey pool plan` plans more.")
 		})
 	}
+	cli.Returns[createdResult](cmd)
 	return cmd
+}
+
+type discardResult struct {
+	Discarded int `json:"discarded"`
 }
 
 func discardCommand(o *poolOptions) *cobra.Command {
@@ -122,10 +164,12 @@ No share is erased. Only what the log has takes the guardian.`,
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			count, err := p.Discard(ctx)
 			if err == nil {
+				cli.Return(cmd, discardResult{count})
 				cli.Say(cmd, "Gave up what was planned for %s.", cli.Counted(count, "validator"))
 			}
 			return err
 		})
 	}
+	cli.Returns[discardResult](cmd)
 	return cmd
 }

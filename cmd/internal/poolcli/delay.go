@@ -2,7 +2,6 @@ package poolcli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -39,18 +38,18 @@ A longer delay holds at once. A shorter one waits for the present delay.`,
 		Example: "  splitkey pool delay 168h --guardian /media/usb/guardian.vault",
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}
-	o.mandateFlags(cmd)
+	o.termsFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		delay, err := cli.ParseDuration(args[0])
 		if err != nil {
-			return fmt.Errorf("the delay: %w", err)
+			return cli.Usage.Errorf("the delay: %w", err)
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if err := p.SetDelay(ctx, delay); err != nil {
 				return err
 			}
 			cli.Say(cmd, "The delay is %v.", p.State().Delay)
-			p.sayWaiting(p.Waiting())
+			p.returnTerms()
 			return nil
 		})
 	}
@@ -68,10 +67,10 @@ This takes the guardian, and no hot key. A cancellation holds as soon as a block
 	// Cancels without ids. Off, since it cancels your own mandates too. Turn it on if a thief has the guardian. Its
 	// gain was not measured: journal/decisions/pool-log.md.
 	all := cmd.Flags().Bool("all", false, "every mandate that waits")
-	o.mandateFlags(cmd)
+	o.termsFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
 		if *all == (len(ids) > 0) {
-			return errors.New("give either the ids of mandates or --all")
+			return cli.Usage.Errorf("give either the ids of mandates or --all")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			cancelled, err := p.Cancel(ctx, listedIn(ids))
@@ -79,8 +78,13 @@ This takes the guardian, and no hot key. A cancellation holds as soon as a block
 				cli.Say(cmd, "Mandate %s, to %s, is cancelled for good.", w.ID, cli.Printable(w.Order))
 			}
 			if err == nil && len(cancelled) == 0 && p.CheckCurrent() == nil {
-				cli.Say(cmd, "No mandate waits.")
+				if *all {
+					cli.Say(cmd, "No mandate waits.")
+				} else {
+					cli.Say(cmd, "Each is cancelled already.")
+				}
 			}
+			cli.Return(cmd, p.terms())
 			return err
 		})
 	}

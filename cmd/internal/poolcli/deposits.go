@@ -2,7 +2,6 @@ package poolcli
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -34,7 +33,7 @@ No validator that has a key changes its address.
 ` + aboutWithdrawalAddresses,
 		Args: cli.WithUsage(cobra.MaximumNArgs(1)),
 	}
-	o.mandateFlags(cmd)
+	o.termsFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var address duty.Address
 		if len(args) > 0 {
@@ -43,6 +42,7 @@ No validator that has a key changes its address.
 			}
 			cmd.PrintErrln(aboutWithdrawalAddresses)
 		}
+		o.onlyReads = len(args) == 0
 		return o.withPool(cmd, func(ctx context.Context, p openPool) (err error) {
 			if len(args) > 0 {
 				err = p.AddWithdrawalAddress(ctx, address)
@@ -55,7 +55,7 @@ No validator that has a key changes its address.
 			for _, address := range p.State().WithdrawalAddresses() {
 				cli.Say(cmd, "New validators may pay out to %v.", address)
 			}
-			p.sayWaiting(p.Waiting())
+			p.returnTerms()
 			return nil
 		})
 	}
@@ -78,7 +78,7 @@ The chain must know each validator, and must show it with the address of its fir
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *ether == 0 {
-			return errors.New("give an --amount above zero")
+			return cli.Usage.Errorf("give an --amount above zero")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			deposits, outcome, err := p.TopUp(ctx, *keys, uint64(*ether)*deposit.GweiPerEther)
@@ -92,5 +92,6 @@ The chain must know each validator, and must show it with the address of its fir
 			}, "No validator is left to top up.")
 		})
 	}
+	cli.Returns[outcomeResult](cmd)
 	return cmd
 }

@@ -2,7 +2,6 @@ package poolcli
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/input"
 )
 
 // describeMandates prints all that a guardian must know before it signs. The log is that before the mandates, or nil.
@@ -62,6 +62,12 @@ func details(order *mandate.Order) (lines []string) {
 	case order.Rule != nil && len(order.Rule.Spares) > 0:
 		return strings.Split(aboutSpares, "\n")
 	}
+	for _, change := range order.OwnPolicies {
+		lines = append(lines, fmt.Sprintf("from epoch %d, %s:", change.From, describeOwnPolicy(change.Own)))
+		for _, named := range change.Validators {
+			lines = append(lines, named.Key.String())
+		}
+	}
 	for _, record := range order.Admit {
 		lines = append(lines,
 			fmt.Sprintf("%s: id %d, identity %v, at %s", record.Name, record.ID, record.Identity, record.Address))
@@ -99,14 +105,11 @@ func keysOf(validatorIDs []manifest.Digest, log *poolstate.State) (lines []strin
 	return lines
 }
 
-// urlQuery finds a query or auth data, either of which may hold an access key. The guardian must see the rest of a builder's URL, since it signs for that builder.
-var urlQuery = regexp.MustCompile(`(\?|#auth=)\S+`)
-
 func describePolicy(policy manifest.Policy) string {
 	text := fmt.Sprintf("fee recipient %v, graffiti %q, builder %v",
 		policy.FeeRecipient, policy.Graffiti, policy.Builder)
 	if policy.Builders != "" {
-		text += fmt.Sprintf(", builders %q", strings.Fields(urlQuery.ReplaceAllString(string(policy.Builders), "$1***")))
+		text += fmt.Sprintf(", builders %q", strings.Fields(input.MaskBuilders(policy.Builders)))
 	}
 	if policy.MinBidGwei != 0 {
 		text += fmt.Sprintf(", least bid %d Gwei", policy.MinBidGwei)
@@ -128,8 +131,18 @@ func describeOwnPolicy(own manifest.OwnPolicy) string {
 	if own.FeeRecipient != (duty.Address{}) {
 		feeRecipient = fmt.Sprintf("fee recipient %v", own.FeeRecipient)
 	}
-	if own.Graffiti == "" {
-		return feeRecipient + ", the pool's graffiti"
+	text := feeRecipient + ", the pool's graffiti"
+	if own.Graffiti != "" {
+		text = fmt.Sprintf("%s, graffiti %q", feeRecipient, own.Graffiti)
 	}
-	return fmt.Sprintf("%s, graffiti %q", feeRecipient, own.Graffiti)
+	if own.Builder != manifest.PoolsChoice {
+		text += fmt.Sprintf(", builder %v", own.Builder == manifest.UsesBuilders)
+	}
+	if own.Builders != "" {
+		text += fmt.Sprintf(", builders %q", strings.Fields(input.MaskBuilders(own.Builders)))
+	}
+	if own.GasLimit != 0 {
+		text += fmt.Sprintf(", gas limit %d", own.GasLimit)
+	}
+	return text
 }

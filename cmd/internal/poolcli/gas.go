@@ -104,6 +104,13 @@ func (o *poolOptions) sayCost(cmd *cobra.Command, cost sender.Cost) {
 		cli.Counted(cost.Transactions, "transaction"), cost.Gas, wallet.Ether(cost.Likely), float64(cost.GasPrice)/wallet.Gwei, payer)
 }
 
+// payerResult has its amounts as decimal text, since they do not fit a JSON number.
+type payerResult struct {
+	Account duty.Address `json:"account"`
+	Balance string       `json:"balance_wei,omitempty"`
+	Sent    string       `json:"sent_wei,omitempty"`
+}
+
 func payerCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "payer",
@@ -122,26 +129,34 @@ The account can order nothing. To pay from another wallet, give a command --tran
 	o.gasPriceFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.mayMakeKey, o.mayBeBehind = true, true
+		o.onlyReads = to == duty.Address{}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			result := new(payerResult)
 			if to != (duty.Address{}) {
-				if err := p.emptyPayer(ctx, to, *yes); err != nil {
+				sent, err := p.emptyPayer(ctx, to, *yes)
+				if err != nil {
 					return err
 				}
+				result.Sent = sent.String()
 			}
 			account, balance, err := p.Payer(ctx)
 			if account != (duty.Address{}) {
+				result.Account = account
+				cli.Return(cmd, result)
 				cli.Say(cmd, "The account %v pays for this folder's gas.", account)
 			}
 			if err == nil {
+				result.Balance = balance.String()
 				cli.Say(cmd, "It holds %s ETH.", wallet.Ether(balance))
 			}
 			return err
 		})
 	}
+	cli.Returns[payerResult](cmd)
 	return cmd
 }
 
-func (p openPool) emptyPayer(ctx context.Context, to duty.Address, yes bool) error {
+func (p openPool) emptyPayer(ctx context.Context, to duty.Address, yes bool) (*big.Int, error) {
 	sent, err := p.EmptyPayer(ctx, to, func(balance *big.Int) error {
 		if yes {
 			return nil
@@ -154,7 +169,13 @@ func (p openPool) emptyPayer(ctx context.Context, to duty.Address, yes bool) err
 	} else if err == nil {
 		cli.Say(p.cmd, "Nothing was sent, since %v.", wallet.ErrNothingLeft)
 	}
-	return err
+	return sent, err
+}
+
+type deployResult struct {
+	Deployed int          `json:"deployed"`
+	Log      duty.Address `json:"log_contract"`
+	Claims   duty.Address `json:"claims_contract"`
 }
 
 func deployCommand(o *poolOptions) *cobra.Command {
@@ -171,11 +192,13 @@ anybody may deploy them, once. The command waits until that is final.`,
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			deployed, err := p.Deploy(ctx)
 			if err == nil {
+				cli.Return(cmd, deployResult{deployed, anchor.Anchor.Address, anchor.Claims.Address})
 				cli.Say(cmd, "Deployed %s. The log's is at %v, and that for claims at %v.",
 					cli.Counted(deployed, "contract"), anchor.Anchor.Address, anchor.Claims.Address)
 			}
 			return err
 		})
 	}
+	cli.Returns[deployResult](cmd)
 	return cmd
 }

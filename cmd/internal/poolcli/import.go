@@ -3,7 +3,6 @@ package poolcli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -61,7 +60,7 @@ until ` + "`splitkey pool stop`" + ` has released it here.
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if len(*history) == 0 && !*noHistory || slices.Contains(*history, "") {
-			return errors.New("name the keys' history with --history")
+			return cli.Usage.Errorf("name the keys' history with --history")
 		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
 			options.Committee = members
@@ -73,6 +72,7 @@ until ` + "`splitkey pool stop`" + ` has released it here.
 				return err
 			}
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
+			defer p.returnImported(keys, outcome)
 			return p.report(outcome, err, func(validators string) {
 				sayImported(cmd, validators, outcome)
 				p.sayMembers(keys)
@@ -88,6 +88,7 @@ until ` + "`splitkey pool stop`" + ` has released it here.
 			}, "")
 		})
 	}
+	cli.Returns[importResult](cmd)
 	return cmd
 }
 
@@ -168,4 +169,25 @@ func publicKeysOf(keys []coordinator.WholeKey) (public []tbls.PublicKey) {
 		public = append(public, key.Secret.PublicKey())
 	}
 	return public
+}
+
+type importResult struct {
+	outcomeResult
+	Validators []importedKey `json:"validators"`
+}
+
+type importedKey struct {
+	Key     tbls.PublicKey               `json:"pubkey"`
+	Members cli.List[cluster.OperatorID] `json:"members"` // none unless it is dealt
+}
+
+func (p openPool) returnImported(keys []coordinator.WholeKey, outcome *report.Outcome) {
+	if outcome == nil {
+		return
+	}
+	result := importResult{outcomeResult: resultOf(outcome)}
+	for _, key := range publicKeysOf(keys) {
+		result.Validators = append(result.Validators, importedKey{key, p.State().Validator(manifest.ImportID(key)).Members()})
+	}
+	cli.Return(p.cmd, result)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,12 @@ import (
 
 var errSamePassword = errors.New("the guardian needs a password of its own, or whoever steals one key has both")
 
+type poolMade struct {
+	cli.PoolResult
+	File string `json:"definition"`
+	New  bool   `json:"new"` // false if an earlier command has made it
+}
+
 func initCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init RECORD.json...",
@@ -31,6 +38,7 @@ The guardian signs a mandate for every change, and the hot key in the folder onl
 --guardian makes a guardian of one new file: keep it on another disk, under another password.
 For a guardian of several keys, make each with "pool guardian-key", and name them with --guardian-key.
 "pool withdrawal-address" adds further addresses, for later validators.
+The same command again changes nothing.
 
 ` + aboutWithdrawalAddresses,
 		Example: `  splitkey pool init --dir tidewell --name tidewell --beacon http://localhost:5052 \
@@ -55,18 +63,64 @@ For a guardian of several keys, make each with "pool guardian-key", and name the
 				return err
 			}
 		}
+		if made, isMade := o.madeAlready(options.Definition); isMade {
+			return o.repeatInit(cmd, made)
+		}
 		if err := o.preparePool(cmd, &options); err != nil {
 			return err
 		}
-		if _, err := o.makePool(cmd, options); err != nil {
+		definition, err := o.makePool(cmd, options)
+		if err != nil {
 			return err
 		}
+		cli.Return(cmd, poolMade{cli.ResultOfPool(definition), o.path(folder.DefinitionFile), true})
 		cli.Say(cmd, "Hand %s to the operators. Back up this folder, and keep the guardian apart from it.",
 			o.path(folder.DefinitionFile))
 		cli.Say(cmd, "Each change costs gas. `splitkey pool payer` shows the account that pays, which you must fund.")
 		return nil
 	}
+	cli.Returns[poolMade](cmd)
 	return cmd
+}
+
+// madeAlready returns the folder's pool if the command line asks for just that. It does not open a guardian's file.
+func (o *poolOptions) madeAlready(asked manifest.PoolDefinition) (manifest.PoolDefinition, bool) {
+	made, err := manifest.LoadPoolDefinition(o.path(folder.DefinitionFile))
+	config, configErr := o.loadConfig()
+	if err != nil || configErr != nil || len(o.guardians) > 1 {
+		return made, false
+	}
+	asked.Network, asked.ChainSpec, asked.HotKey = made.Network, made.ChainSpec, made.HotKey
+	if len(o.guardians) == 1 && checkGuardianExists(o.guardians[0]) == nil {
+		asked.Guardian = made.Guardian
+	}
+	return made, asked.ID() == made.ID() && config.Store == o.storeURL &&
+		slices.Equal(config.Beacon, o.beacons) && slices.Equal(config.Execution, o.executions)
+}
+
+// repeatInit succeeds only if the passwords open the pool's keys. Otherwise somebody would keep the wrong password or file.
+func (o *poolOptions) repeatInit(cmd *cobra.Command, made manifest.PoolDefinition) error {
+	password, err := o.password(vault.ReadPassword)
+	if err == nil {
+		err = folder.CheckPassword(o.dir, password)
+	}
+	if err != nil {
+		return err
+	}
+	err = o.eachGuardianFile(vault.ReadPassword, func(path string, password vault.Password) error {
+		key, err := folder.LoadGuardianKey(path, password)
+		if err == nil && !slices.Equal(made.Guardian.Keys, []manifest.Key{manifest.KeyOf(key)}) {
+			return cli.Conflict.Errorf("%s exists already, with another guardian than %s, so nothing was changed",
+				o.path(folder.DefinitionFile), path)
+		}
+		return err
+	})
+	if err == nil {
+		cli.Say(cmd, "This pool exists already, so nothing was changed.")
+		cli.DescribeDefinition(cmd, made)
+		cli.Return(cmd, poolMade{cli.ResultOfPool(made), o.path(folder.DefinitionFile), false})
+	}
+	return err
 }
 
 // newPoolFlags are for a command that makes a pool.
@@ -104,7 +158,7 @@ func (o *poolOptions) checkNewFolder() error {
 	}
 	switch {
 	case o.has(folder.DefinitionFile):
-		return fmt.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir",
+		return cli.Conflict.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir",
 			o.path(folder.DefinitionFile))
 	case len(o.beacons) == 0:
 		return errors.New("name a beacon node with --beacon, so that the pool knows its network")

@@ -61,6 +61,11 @@ func (d *deskOptions) listenFor(address string) (net.Listener, error) {
 	return listener, nil
 }
 
+// invitationResult is printed at once, since the command ends only after somebody has used the link.
+type invitationResult struct {
+	Link string `json:"link"`
+}
+
 // open serves an invitation to a pool, and prints its link. The definition need not be signed yet.
 func (d *deskOptions) open(cmd *cobra.Command, pool manifest.PoolDefinition, seats int) (*invitation.Desk, error) {
 	address := withDeskPort(d.address)
@@ -80,6 +85,10 @@ func (d *deskOptions) open(cmd *cobra.Command, pool manifest.PoolDefinition, sea
 	cli.Say(cmd, "Each operator runs this command, with its own beacon node's URL. Send the link in private.\n")
 	cli.Say(cmd, "  splitkey join %v --dir operator --beacon URL\n", desk.Link())
 	cli.Say(cmd, "The link works while this command runs.")
+	if err := cli.ReturnNow(cmd, invitationResult{desk.Link().String()}); err != nil {
+		desk.Close()
+		return nil, err
+	}
 	return desk, nil
 }
 
@@ -155,6 +164,7 @@ The command takes no password and no lock, so it can run for days beside other c
 		defer cancel()
 		return o.takeApplicants(ctx, cmd, desk, pool, options.operators)
 	}
+	cli.Returns[invitationResult](cmd)
 	return cmd
 }
 

@@ -124,6 +124,7 @@ every validator must keep running. The plan follows from the chain and this fold
 	cli.Returns[shownPlan](cmd)
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.onlyReads = true
 		return o.beforeIzar(cmd, func(_ context.Context, p openPool, chain *requests.Chain) error {
 			plan := chain.Plan(*capEther)
 			cli.Show(cmd, showPlan(chain, plan), func(_ *cobra.Command, shown shownPlan) { p.printIzarPlan(chain, shown, *capEther) })
@@ -215,6 +216,7 @@ func (o *poolOptions) withKeylessTargets(
 		if keys := plan.Keyless(); len(keys) > 0 {
 			err = work(ctx, p, keys)
 		} else {
+			cli.Return(cmd, outcomeResult{})
 			cli.Say(cmd, "The plan has no target that lacks a key.")
 		}
 		return cmp.Or(err, checkPlaced(plan))
@@ -248,6 +250,7 @@ A registration counts only if its LATEST write is final when Izar comes. So neve
 			return p.register(ctx, *capEther, requests.Timing{Public: isPublic, FirstOnly: *firstOnly})
 		})
 	}
+	cli.Returns[requestsResult](cmd)
 	return cmd
 }
 
@@ -274,6 +277,7 @@ func (p openPool) register(ctx context.Context, capEther uint16, timing requests
 	} else if err != nil {
 		return err
 	}
+	cli.Return(p.cmd, requestsResult{})
 	if len(all) > 0 {
 		if err := p.writeRequests("izar", chainID, all); err != nil {
 			return err
@@ -311,6 +315,7 @@ It fails unless every registration is right and final. It reads the node's whole
 	cli.Returns[requests.Forecast](cmd)
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.onlyReads = true
 		return o.beforeIzar(cmd, func(_ context.Context, p openPool, chain *requests.Chain) error {
 			forecast := chain.Forecast(*capEther)
 			cli.Show(cmd, forecast, func(cmd *cobra.Command, f requests.Forecast) {

@@ -14,6 +14,10 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
+type guardianKeysResult struct {
+	Keys []string `json:"keys"` // each with its checksum
+}
+
 func guardianKeyCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "guardian-key",
@@ -27,14 +31,18 @@ Give the whole line, which ends in a checksum, to "pool init" or to "pool guardi
 	o.guardianFlags(cmd)
 	cli.RequireFlags(cmd, "guardian")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		result := new(guardianKeysResult)
+		cli.Return(cmd, result)
 		return o.eachGuardianFile(vault.ChoosePassword, func(path string, password vault.Password) error {
 			key, err := folder.MakeGuardianKey(path, password, vault.Strong)
 			if err == nil {
+				result.Keys = append(result.Keys, withChecksum(key))
 				cli.Say(cmd, "%s", withChecksum(key))
 			}
 			return err
 		})
 	}
+	cli.Returns[guardianKeysResult](cmd)
 	return cmd
 }
 
@@ -82,7 +90,7 @@ a guardian whose keys nobody can open can never be replaced, and no validator co
 	}
 	named := guardianKeyFlags(cmd, "keys", "threshold")
 	cli.RequireFlags(cmd, "keys")
-	o.mandateFlags(cmd)
+	o.termsFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		guardian, err := named()
 		if err != nil {
@@ -97,7 +105,7 @@ a guardian whose keys nobody can open can never be replaced, and no validator co
 			}
 			inForce := p.State().Guardian
 			cli.Say(cmd, "The guardian is %d of the keys %v.", inForce.Threshold, inForce.Keys)
-			p.sayWaiting(p.Waiting())
+			p.returnTerms()
 			return nil
 		})
 	}
@@ -129,19 +137,30 @@ func hotKeyCommand(o *poolOptions) *cobra.Command {
 		Long: `Make a new hot key in this folder, and have the guardian name it.
 Each operator refuses the old key as soon as a block has the new one. This takes no delay and no old key:
 a folder with only definition.json will do, with a funded "pool payer" or with --transactions.
-Other copies of the folder need the new pool.vault. Each run makes another key.
+Other copies of the folder need the new pool.vault. Without --replace, each run makes another key.
 The folder keeps the key of each earlier draft, but a thief of the folder has those too: apply only the last draft.`,
 		Args: cobra.NoArgs,
 	}
-	o.mandateFlags(cmd)
+	o.termsFlags(cmd)
+	var old manifest.Key
+	replaced := cmd.Flags().String("replace", "", "the hot `KEY` to replace; if that is done, do nothing, so that a script can repeat this")
+	cli.Check(cmd, "replace", func() error { return old.UnmarshalText([]byte(strings.TrimSpace(*replaced))) })
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.mayMakeKey = true
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			key, err := p.ReplaceHotKey(ctx, vault.Strong)
+			var isDone bool
+			var err error
+			if cmd.Flags().Changed("replace") {
+				isDone, err = p.HasReplacedHotKey(ctx, old)
+			}
+			if err == nil && !isDone {
+				_, err = p.ReplaceHotKey(ctx, vault.Strong)
+			}
 			if err == nil {
+				cli.Return(cmd, p.terms())
 				cli.Say(cmd,
 					"The hot key is now %v. Back up %s. If the old key was stolen, see `splitkey pool status`.",
-					key, o.path(folder.KeyFile))
+					p.State().HotKey.Key, o.path(folder.KeyFile))
 			}
 			return err
 		})

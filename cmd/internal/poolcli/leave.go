@@ -27,6 +27,12 @@ const aboutKeystores = `The keystores still hold the whole keys: take them offli
 Only a keystore lets a validator leave this pool and go on staking (` + "`splitkey pool stop`" + `).
 If you destroy the last copy, the validator can leave only by an exit or a consolidation.`
 
+type stopResult struct {
+	outcomeResult
+	History string                   `json:"history,omitempty"` // the file
+	Stopped cli.List[tbls.PublicKey] `json:"stopped"`           // only these keys may run elsewhere
+}
+
 func stopCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "stop KEYSTORE.json|FOLDER...",
@@ -74,6 +80,7 @@ It also stops a key whose import has ended after its claim, and before any membe
 			return p.stop(ctx, keystores, secrets, history, *export)
 		})
 	}
+	cli.Returns[stopResult](cmd)
 	return cmd
 }
 
@@ -155,6 +162,11 @@ func (p openPool) stop(
 			p.sayNextStep(path, late)
 		}
 	}, "")
+	result := &stopResult{outcomeResult: resultOf(outcome)}
+	if len(stopped) > 0 {
+		result.History = path
+	}
+	cli.Return(p.cmd, result)
 	var ended []*tbls.SecretKey
 	for i, secret := range secrets {
 		key := secret.PublicKey()
@@ -173,7 +185,7 @@ func (p openPool) stop(
 			continue
 		}
 		p.Folder().ForgetKeystore(keystores[i], key)
-		ended = append(ended, secret)
+		ended, result.Stopped = append(ended, secret), append(result.Stopped, key)
 	}
 	if hasFailed || len(ended) == 0 {
 		return err
@@ -217,6 +229,12 @@ func (p openPool) releaseClaims(ctx context.Context, secrets []*tbls.SecretKey) 
 const aboutFreeing = `A member erases its share once its own beacon nodes have finalised the validator's withdrawal too.
 Look the keys up yourself, in a block explorer: an erased share is gone for good.`
 
+type freeResult struct {
+	Freed       cli.List[tbls.PublicKey] `json:"freed"`
+	Staying     int                      `json:"staying"` // the chain has not paid them out for good
+	Unconfirmed int                      `json:"unconfirmed"`
+}
+
 func freeCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "free 0xKEY...|--all",
@@ -245,16 +263,18 @@ All of the pool's beacon nodes must agree, and so must those of f+1 members. Nam
 			if err != nil {
 				return err
 			}
+			cli.Return(cmd, freeResult{freeing.Freed, freeing.Staying, freeing.Unconfirmed})
 			cli.Say(cmd, "Freed %s. Passed over %s that the chain has not paid out for good.",
 				cli.Counted(len(freeing.Freed), "validator"), cli.Counted(freeing.Staying, "validator"))
 			if freeing.Unconfirmed > 0 {
-				return fmt.Errorf("too few members confirm the withdrawal of %s: they look once in an epoch, so run "+
+				return cli.Incomplete.Errorf("too few members confirm the withdrawal of %s: they look once in an epoch, so run "+
 					"this again later; if that does not help, compare your beacon nodes with theirs",
 					cli.Counted(freeing.Unconfirmed, "validator"))
 			}
 			return nil
 		})
 	}
+	cli.Returns[freeResult](cmd)
 	return cmd
 }
 

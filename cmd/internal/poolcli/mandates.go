@@ -77,15 +77,31 @@ func (o *poolOptions) saveIfUnsigned(err error) error {
 	}
 	if _, statErr := os.Stat(path); statErr == nil {
 		// It may hold signatures that took days to gather.
-		return fmt.Errorf("%w. %s exists already, and was left as it is: "+
-			"go on with that file, or name another with --draft", err, path)
+		code := cli.Conflict
+		if hasMandates(path, unsigned.File.Mandates) {
+			code = cli.Unsigned
+		}
+		return code.WrapFile(fmt.Errorf("%w. %s exists already, and was left as it is: "+
+			"go on with that file, or name another with --draft", err, path), path)
 	}
 	if saveErr := manifest.Save(path, unsigned.File); saveErr != nil {
 		return errors.Join(err, saveErr)
 	}
-	return fmt.Errorf("%w. Run this again with --guardian, or:\n"+
+	return cli.Unsigned.WrapFile(fmt.Errorf("%w. Run this again with --guardian, or:\n"+
 		"  1. on each guardian's machine:  splitkey pool sign %s --guardian FILE\n"+
-		"  2. here, with the signed file:  splitkey pool apply %[2]s", err, path)
+		"  2. here, with the signed file:  splitkey pool apply %[2]s", err, path), path)
+}
+
+// hasMandates reports whether a file has just these mandates, whoever has signed them.
+func hasMandates(path string, mandates []mandate.Mandate) bool {
+	file, err := mandatefile.Load(path)
+	return err == nil && slices.EqualFunc(file.Mandates, mandates, func(a, b mandate.Mandate) bool { return a.Digest() == b.Digest() })
+}
+
+type signResult struct {
+	File       string `json:"file"`
+	Mandates   int    `json:"mandates"`
+	Signatures int    `json:"signatures"` // on each
 }
 
 func signCommand(o *poolOptions) *cobra.Command {
@@ -145,9 +161,11 @@ A resharing without that proof is refused.`,
 		if err := manifest.Save(args[0], file); err != nil {
 			return err
 		}
+		cli.Return(cmd, signResult{args[0], len(file.Mandates), len(file.Mandates[0].Signatures)})
 		cli.Say(cmd, "%s now has %s.", args[0], cli.Counted(len(file.Mandates[0].Signatures), "signature"))
 		return nil
 	}
+	cli.Returns[signResult](cmd)
 	return cmd
 }
 
@@ -179,11 +197,11 @@ A file is stale once another mandate has entered the log since its draft. Then r
 			return p.apply(ctx, file)
 		})
 	}
+	cli.Returns[exitsResult](cmd)
 	return cmd
 }
 
 func (o *poolOptions) applyExits(cmd *cobra.Command, mandates []mandate.Mandate, options *exitOptions) error {
-	cli.Returns[exitsResult](cmd)
 	var keys []tbls.PublicKey
 	for _, m := range mandates {
 		for _, named := range m.Exit.Validators {
@@ -204,6 +222,7 @@ func (p openPool) apply(ctx context.Context, file *mandatefile.File) error {
 	if err := p.Apply(ctx, file); err != nil {
 		return err
 	}
+	cli.Return(p.cmd, outcomeResult{})
 	cli.Say(p.cmd, "The log has %s.", cli.Counted(len(mandates), "mandate"))
 	if mandates[0].Policy != nil {
 		if err := p.sayOwedPolicies(); err != nil {

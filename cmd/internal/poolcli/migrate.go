@@ -24,7 +24,7 @@ The validators sign throughout. Until the pool is migrated, this release shows i
 changes nothing else.`,
 		Args: cobra.NoArgs,
 	}
-	o.mandateFlags(cmd)
+	o.termsFlags(cmd)
 	// These three are the guardian's word where nobody can give evidence. Give one only when the command asks for it:
 	// journal/decisions/migration.md.
 	accepted := cmd.Flags().StringArray("accept", nil,
@@ -66,6 +66,7 @@ changes nothing else.`,
 				}
 			})
 			if err == nil {
+				cli.Return(cmd, p.terms())
 				cli.Say(cmd, "The pool is migrated. Have each operator destroy every disk image that holds the earlier release.")
 			}
 			for v := range p.State().Validators() {

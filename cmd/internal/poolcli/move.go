@@ -3,6 +3,7 @@ package poolcli
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,7 @@ Until the old shares are erased, a threshold of them could still sign.`
 
 func (o *poolOptions) resharingFlags(cmd *cobra.Command) {
 	o.mandateFlags(cmd)
+	cli.Returns[outcomeResult](cmd)
 	o.leaveOutFlag(cmd)
 	cmd.Flags().StringSliceVar(&o.without, "without", nil,
 		"`OPERATORS` that may be left with no share, though a committee then bears fewer faults")
@@ -85,12 +87,17 @@ func refreshCommand(o *poolOptions) *cobra.Command {
 			"A member that lost its share gets one again." + aboutResharing,
 	}
 	keys := validatorArgs(cmd)
+	upTo := cmd.Flags().Uint64("up-to-record", 0, "refresh only shares from the log's records up to this `NUMBER`, "+
+		"so that a script can repeat this (default: all)")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !cmd.Flags().Changed("up-to-record") {
+			*upTo = math.MaxUint64
+		}
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
-			outcome, err := p.Refresh(ctx, *keys)
+			outcome, err := p.RefreshUpTo(ctx, *keys, *upTo)
 			return p.reportResharing(outcome, err,
-				"Nothing to refresh: each validator already has new shares that are about to take over.")
+				"Nothing to refresh: each validator already has new shares.")
 		})
 	}
 	return cmd

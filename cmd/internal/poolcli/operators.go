@@ -30,7 +30,7 @@ So admit spares early.
 An admitted operator's later record holds at once, and needs no guardian.`,
 		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
-	o.mandateFlags(cmd)
+	o.termsFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		records, err := loadRecords(paths)
 		if err != nil {
@@ -48,7 +48,7 @@ An admitted operator's later record holds at once, and needs no guardian.`,
 			}
 			cli.Say(cmd, "Read %s. The pool has %s.",
 				cli.Counted(len(records), "operator record"), cli.Counted(admitted, "operator"))
-			p.sayWaiting(p.Waiting())
+			p.returnTerms()
 			return nil
 		})
 	}

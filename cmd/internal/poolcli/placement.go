@@ -2,7 +2,6 @@ package poolcli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,6 +29,12 @@ func committeeFlag(cmd *cobra.Command) *[]string {
 	return names
 }
 
+type labelsResult struct {
+	Hard      cli.List[string]    `json:"hard"`
+	Operators []operatorResult    `json:"operators"`
+	Shared    report.SharedCauses `json:"shared"` // after a change, only by the labels
+}
+
 func labelsCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "labels [--hard KEYS | OPERATOR KEY=VALUE...]",
@@ -51,14 +56,15 @@ It shows where more than f members of a committee share a label, a client or a h
 		setsHard := cmd.Flags().Changed("hard")
 		switch {
 		case setsHard && len(args) > 0:
-			return errors.New("give either --hard or an operator with its labels")
+			return cli.Usage.Errorf("give either --hard or an operator with its labels")
 		case o.readOnly && (setsHard || len(args) > 0):
-			return errors.New("--read-only changes nothing: leave it out to change a label")
+			return cli.Usage.Errorf("--read-only changes nothing: leave it out to change a label")
 		case setsHard:
 			return o.setHardLabels(cmd, *hard)
 		case len(args) > 0:
 			return o.correctLabels(cmd, args[0], args[1:])
 		}
+		o.onlyReads = true
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			look, err := p.Look(ctx)
 			if err != nil {
@@ -70,9 +76,11 @@ It shows where more than f members of a committee share a label, a client or a h
 			}
 			p.sayRules()
 			p.sayShared(shared)
+			p.returnLabels(shared)
 			return nil
 		})
 	}
+	cli.Returns[labelsResult](cmd)
 	return cmd
 }
 
@@ -102,7 +110,7 @@ func (o *poolOptions) correctLabels(cmd *cobra.Command, name string, args []stri
 		labels[key] = value
 	}
 	if len(labels) == 0 {
-		return errors.New("after the operator, give the labels to correct, such as provider=acme")
+		return cli.Usage.Errorf("after the operator, give the labels to correct, such as provider=acme")
 	}
 	return o.withOperators(cmd, []string{name}, func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
 		if err := p.CorrectLabels(ctx, ids[0], labels); err != nil {
@@ -117,9 +125,14 @@ func (p openPool) sayChangedRules() {
 	p.sayRules()
 	shared := p.Assess().Shared
 	p.sayCauses(shared)
+	p.returnLabels(report.SharedCauses{Causes: shared})
 	if len(shared) > 0 {
 		cli.Say(p.cmd, "No seat has moved. `splitkey pool rebalance` fixes the committees that it can.")
 	}
+}
+
+func (p openPool) returnLabels(shared report.SharedCauses) {
+	cli.Return(p.cmd, labelsResult{p.State().Placement.Hard(), p.terms().Operators, shared})
 }
 
 func (p openPool) sayRules() {
@@ -193,7 +206,7 @@ A bar, and lifting it, each take a mandate and no delay. A proved cheat is barre
 	// Lets barred operators gain seats again. Off, since it also sets aside the evidence against them. Turn it on once
 	// their fault is fixed. Its gain was not measured: journal/decisions/placement-by-the-pool.md.
 	lift := cmd.Flags().Bool("lift", false, "let them gain seats again, and set aside any evidence against them")
-	o.mandateFlags(cmd)
+	o.termsFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		return o.withOperators(cmd, listedIn(names), func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
 			change := p.Bar
@@ -204,6 +217,7 @@ A bar, and lifting it, each take a mandate and no delay. A proved cheat is barre
 				return err
 			}
 			p.sayBarred()
+			cli.Return(cmd, p.terms())
 			if len(p.Barred()) == 0 {
 				cli.Say(cmd, "No operator is barred.")
 			}
@@ -234,6 +248,12 @@ func moveCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
+type previewResult struct {
+	Validators int                  `json:"would_reshare"`
+	PassedOver int                  `json:"passed_over"`
+	After      placement.Assessment `json:"placement"`
+}
+
 func rebalanceCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebalance",
@@ -249,6 +269,7 @@ A validator with a silent member, or with a change under way, is passed over.` +
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the loads that would result, and change nothing")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.onlyReads = *dryRun
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
 			if *dryRun {
 				return p.previewRebalance(ctx)
@@ -260,6 +281,7 @@ A validator with a silent member, or with a change under way, is passed over.` +
 			return p.reportResharing(outcome, err, "No move would make the placement better.")
 		})
 	}
+	cli.Returns[previewResult](cmd)
 	return cmd
 }
 
@@ -268,6 +290,7 @@ func (p openPool) previewRebalance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	cli.Return(p.cmd, previewResult{preview.Validators, preview.PassedOver, preview.After})
 	cli.Say(p.cmd, "%v\nA rebalance would reshare %s. Nothing was changed.",
 		preview.After, cli.Counted(preview.Validators, "validator"))
 	p.sayPassedOver(preview.PassedOver)

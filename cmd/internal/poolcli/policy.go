@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/input"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -46,20 +47,11 @@ func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
 	flags.DurationVar(&policy.AttestationWait, "attestation-wait", 0,
 		"how long into a slot the members wait for its block; 0 leaves that to each operator")
 	cli.Check(cmd, "min-bid-gwei", cli.Between(&policy.MinBidGwei, 0, mostMinBidGwei))
-	cli.Check(cmd, "gas-limit", func() error {
-		if policy.GasLimit == 0 {
-			return nil
-		}
-		return cli.Between(&policy.GasLimit, leastGasLimit, mostGasLimit)()
-	})
+	cli.Check(cmd, "gas-limit", func() error { return input.CheckGasLimit(policy.GasLimit) })
 }
 
-// These limits catch a missing or a further zero, and an amount in wei. The log itself takes any value.
-const (
-	leastGasLimit  = 30_000_000
-	mostGasLimit   = 1_000_000_000
-	mostMinBidGwei = 100 * deposit.GweiPerEther
-)
+// mostMinBidGwei catches an amount in wei. The log itself takes any value.
+const mostMinBidGwei = 100 * deposit.GweiPerEther
 
 // ownFields are what a validator can have of its own, by their flags.
 var ownFields = []string{"fee-recipient", "graffiti"}
@@ -104,6 +96,18 @@ func changePolicy(cmd *cobra.Command, policy *manifest.Policy, given manifest.Po
 	}
 }
 
+// policyResult has the policy in force, and each that is due.
+type policyResult struct {
+	Epoch      duty.Epoch                     `json:"epoch"` // by this machine's clock
+	Pool       []duePolicy                    `json:"pool"`
+	Validators map[tbls.PublicKey][]duePolicy `json:"validators,omitempty"` // those that were named
+}
+
+type duePolicy struct {
+	From duty.Epoch `json:"from_epoch"`
+	manifest.Policy
+}
+
 func policyCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "policy [0xKEY...]",
@@ -111,7 +115,7 @@ func policyCommand(o *poolOptions) *cobra.Command {
 		Long: `Change what the flags name, also in each policy that is due later. The rest keeps its schedule.
 Every member changes over at the start of the same epoch.
 With public keys, give those validators a fee recipient or graffiti of their own. They keep the one that is not named.
---clear has one of the two follow the pool again, and --follow-pool both. With no flag, show the policy.`,
+--clear has one of the two follow the pool again, and --follow-pool all of their settings. With no flag, show the policy.`,
 		Example: "  splitkey pool policy --fee-recipient 0x... --guardian /media/usb/guardian.vault",
 	}
 	var given manifest.Policy
@@ -137,15 +141,16 @@ With public keys, give those validators a fee recipient or graffiti of their own
 			"builder", "builder-urls", "min-bid-gwei", "block-delay", "gas-limit", "attestation-wait")
 		switch {
 		case len(keys) > 0 && ofPoolOnly:
-			return errors.New("a validator can have only a fee recipient and graffiti of its own")
+			return cli.Usage.Errorf("here a validator can have only a fee recipient and graffiti of its own; " +
+				"`splitkey pool settings` also sets its builders and its gas limit")
 		case *followPool && (len(keys) == 0 || ofValidators):
-			return errors.New("--follow-pool takes the public keys of validators, and no other change")
+			return cli.Usage.Errorf("--follow-pool takes the public keys of validators, and no other change")
 		case len(*cleared) > 0 && len(keys) == 0:
-			return errors.New("--clear takes the public keys of validators")
+			return cli.Usage.Errorf("--clear takes the public keys of validators")
 		}
 		for _, name := range *cleared {
 			if !slices.Contains(ownFields, name) || anyChanged(name) {
-				return errors.New("--clear takes fee-recipient or graffiti, and not one that this command also sets")
+				return cli.Usage.Errorf("--clear takes fee-recipient or graffiti, and not one that this command also sets")
 			}
 		}
 		if *followPool {
@@ -153,8 +158,9 @@ With public keys, give those validators a fee recipient or graffiti of their own
 		}
 		changes := ofValidators || ofPoolOnly || len(*cleared) > 0
 		if !changes && anyChanged("from-epoch") {
-			return errors.New("--from-epoch takes a change, such as --fee-recipient")
+			return cli.Usage.Errorf("--from-epoch takes a change, such as --fee-recipient")
 		}
+		o.onlyReads = !changes
 		return o.withPool(cmd, func(ctx context.Context, p openPool) (err error) {
 			switch {
 			case !changes:
@@ -162,6 +168,9 @@ With public keys, give those validators a fee recipient or graffiti of their own
 			case len(keys) > 0:
 				_, err = p.ChangeOwnPolicy(ctx, keys, duty.Epoch(*from), func(own *manifest.OwnPolicy) {
 					changeOwnPolicy(cmd, own, given, *cleared)
+					if *followPool {
+						*own = manifest.OwnPolicy{}
+					}
 				})
 			default:
 				_, err = p.SetPolicy(ctx, duty.Epoch(*from), func(policy *manifest.Policy) {
@@ -174,6 +183,7 @@ With public keys, give those validators a fee recipient or graffiti of their own
 			return errors.Join(p.sayPolicies(keys), p.sayOwedPolicies())
 		})
 	}
+	cli.Returns[policyResult](cmd)
 	return cmd
 }
 
@@ -194,32 +204,43 @@ func (p openPool) sayPolicies(keys []tbls.PublicKey) error {
 		now = chain.EpochOf(slot)
 		cli.Say(p.cmd, "By this machine's clock it is epoch %d.", now)
 	}
-	say := func(changes []mandate.PoolPolicy) {
+	due := func(changes []mandate.PoolPolicy, isSaid bool) (all []duePolicy) {
 		for _, change := range coordinator.PoliciesFrom(changes, now) {
-			cli.Say(p.cmd, "From epoch %d: %s", change.From, describePolicy(change.Policy))
+			if isSaid {
+				cli.Say(p.cmd, "From epoch %d: %s", change.From, describePolicy(change.Policy))
+			}
+			change.Policy.Builders = duty.BuilderList(input.MaskBuilders(change.Policy.Builders))
+			all = append(all, duePolicy{change.From, change.Policy})
 		}
+		return all
 	}
-	if len(keys) == 0 {
-		say(p.State().Policies)
+	result := policyResult{now, due(p.State().Policies, len(keys) == 0), map[tbls.PublicKey][]duePolicy{}}
+	if cli.Return(p.cmd, result); len(keys) == 0 {
 		return nil
 	}
 	validatorIDs := map[tbls.PublicKey]manifest.Digest{}
 	for _, v := range slices.Backward(p.State().InOrder()) {
 		validatorIDs[v.PublicKey] = v.ValidatorID
 	}
-	for _, key := range keys[:min(len(keys), mostListed)] {
+	for i, key := range keys {
 		validatorID, known := validatorIDs[key]
 		if !known {
 			return fmt.Errorf("%v is no validator of this pool", key)
 		}
-		cli.Say(p.cmd, "%v", key)
-		say(p.State().PolicyChanges(validatorID))
+		if i < mostListed {
+			cli.Say(p.cmd, "%v", key)
+		}
+		result.Validators[key] = due(p.State().PolicyChanges(validatorID), i < mostListed)
 	}
 	return nil
 }
 
 const aboutVouching = `WARNING: If any member's disk is older than its last signature, this can get validators SLASHED.
 Vouch only if no operator has restored a backup or a snapshot since the chain last finalised. Ask them all.`
+
+type vouchResult struct {
+	Epoch duty.Epoch `json:"started_before_epoch"`
+}
 
 func vouchCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
@@ -253,11 +274,13 @@ A member whose store is newer than its share refuses.
 			}
 			epoch, err := p.Vouch(ctx)
 			if err == nil {
+				cli.Return(cmd, vouchResult{epoch})
 				cli.Say(cmd, "Vouched for every process that started before epoch %d. "+
 					"From the next epoch, `splitkey pool status` shows who still waits.", epoch)
 			}
 			return err
 		})
 	}
+	cli.Returns[vouchResult](cmd)
 	return cmd
 }

@@ -21,6 +21,12 @@ import (
 const aboutRequestFiles = `The transactions go into a new folder under requests/, both as one list and as batches for a Safe's Transaction Builder.
 Send them in one of the two forms, from each validator's withdrawal address.`
 
+type requestsResult struct {
+	Transactions int    `json:"transactions"`
+	File         string `json:"file,omitempty"` // the batches for a Safe lie beside it
+	New          bool   `json:"new"`            // false if an earlier command has written the same ones
+}
+
 // asking makes one validator's request.
 type asking func(*requests.Chain, *requests.Stake) (requests.Request, error)
 
@@ -94,6 +100,7 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, ask
 		Long: short + ".\nIt sends nothing, and writes nothing if the chain would ignore one of the requests.\n" + aboutRequestFiles,
 	}
 	keys := validatorArgs(cmd)
+	cli.Returns[requestsResult](cmd)
 	fee := cmd.Flags().Uint64("fee", 0, "what each request pays its contract, in `WEI`; none of it comes back (default: 8 times the price, and at least 1 gwei)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
@@ -156,6 +163,7 @@ func (p openPool) askEach(chain *requests.Chain, stakes []*requests.Stake, ask a
 		return nil, fmt.Errorf("the request cannot be made for %s, so nothing was written", cli.Counted(refused, "validator"))
 	}
 	if len(all) == 0 {
+		cli.Return(p.cmd, requestsResult{})
 		cli.Say(p.cmd, "No validator needs this request, so nothing was written.")
 	}
 	return all, nil
@@ -182,6 +190,7 @@ func (p openPool) writeRequests(kind string, chainID uint64, all []requests.Requ
 	if err != nil {
 		return err
 	}
+	cli.Return(p.cmd, requestsResult{len(all), filepath.Join(written.Dir, requests.TransactionsFile), !written.Again})
 	from := fmt.Sprint(written.Addresses, " withdrawal addresses")
 	if written.Addresses == 1 {
 		from = all[0].From.String()

@@ -55,6 +55,7 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 				return err
 			}
 			if *withdraw {
+				cli.Return(cmd, autoreplace.Report{})
 				cli.Say(cmd, "The pool has no auto-replace policy now.")
 				return nil
 			}
@@ -67,10 +68,12 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 				return err
 			}
 			p.printRule(report)
+			cli.Return(cmd, report)
 			cli.Say(cmd, "%s\nRun `splitkey pool serve --mend` to have the rule carried out.", aboutSpares)
 			return nil
 		})
 	}
+	cli.Returns[autoreplace.Report](cmd)
 	return cmd
 }
 

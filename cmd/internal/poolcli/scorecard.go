@@ -20,6 +20,7 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.mayBeBehind = true // the ranking rests on what the operators say
+		o.onlyReads = true
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			look, err := p.Look(ctx)
 			if err != nil {

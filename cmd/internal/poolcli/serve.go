@@ -32,6 +32,11 @@ type serveOptions struct {
 	listen, tokenFile, history, accounts string
 }
 
+// servingResult is printed once the server listens.
+type servingResult struct {
+	URL string `json:"url"`
+}
+
 func serveCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
@@ -67,6 +72,7 @@ func serveCommand(o *poolOptions) *cobra.Command {
 		}
 		return serve(nil)
 	}
+	cli.Returns[servingResult](cmd)
 	return cmd
 }
 
@@ -106,6 +112,9 @@ func (s serveOptions) serve(ctx context.Context, p openPool, m *autoreplace.Repl
 	watching, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() { stop(server.Serve(listener)) }()
+	if err := cli.ReturnNow(p.cmd, servingResult{fmt.Sprintf("http://%s/", listener.Addr())}); err != nil {
+		return err
+	}
 	cli.Say(p.cmd, "The pool's page is at http://%s/, and its metrics at /metrics.", listener.Addr())
 
 	err = watcher.Run(watching)

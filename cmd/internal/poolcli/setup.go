@@ -55,6 +55,7 @@ If setup is interrupted, run it again. It goes on where it stopped.`,
 	// it on only if nobody else can have seen the link. Its gain was not measured: journal/decisions/invitations.md.
 	cmd.Flags().BoolVar(&s.yes, "yes", false, "do not ask whether the operators that came are the right ones")
 	cmd.RunE = func(*cobra.Command, []string) error { return s.run() }
+	cli.Returns[invitationResult](cmd)
 	return cmd
 }
 
@@ -241,7 +242,7 @@ func (s *setup) createValidators(ctx context.Context, p openPool) error {
 	if err == nil && p.State().Count() == 0 && s.validators > 0 {
 		outcome, err = p.planAndCreate(ctx, s.validators)
 	}
-	err = p.report(outcome, err, func(validators string) { cli.Say(s.cmd, "Made %s.", validators) },
+	err = p.reportCreated(outcome, err,
 		"The pool is set up. `splitkey pool plan` and `splitkey pool create` make more validators.")
 	if _, isExported := errors.AsType[*sender.ExportedError](err); isExported {
 		return err

@@ -35,6 +35,7 @@ func statusCommand(o *poolOptions) *cobra.Command {
 		"ask nobody, and print the load on each operator and the worst correlated failure")
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		o.onlyReads = true
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if *load {
 				o.mayBeBehind = true

@@ -19,7 +19,7 @@ var errNoStoreURL = errors.New("a store must be a URL such as postgres://USER@HO
 	"leave it out to use the folder's pool.db")
 
 func (o *poolOptions) readOnlyFlag(cmd *cobra.Command) {
-	// Reads with no password, and beside a command that holds the lock. Off, since it saves nothing that it learns.
+	// Reads with no password. Off, since it saves nothing that it learns.
 	// Turn it on for monitoring, and for people who hold no key. Its gain was not measured:
 	// journal/decisions/shared-store.md.
 	cmd.Flags().BoolVar(&o.readOnly, "read-only", false,
@@ -28,7 +28,7 @@ func (o *poolOptions) readOnlyFlag(cmd *cobra.Command) {
 
 // access returns how to open the pool. It asks for the password, unless the command only reads.
 func (o *poolOptions) access(cmd *cobra.Command) (access folder.Access, err error) {
-	access.ReadOnly = o.readOnly
+	access.ReadOnly, access.Reader = o.readOnly, o.onlyReads
 	access.Waiting = func() { cmd.PrintErrln("Another command has the pool's store. Waiting for it to end.") }
 	access.StoreURL, err = o.sharedStore()
 	if err != nil || o.readOnly {

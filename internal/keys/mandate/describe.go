@@ -31,6 +31,8 @@ func (o *Order) Summary() string {
 	case o.OwnPolicy != nil:
 		change := o.OwnPolicy
 		return fmt.Sprintf("change the policy of %d validators from epoch %d", len(change.Validators), change.From)
+	case len(o.OwnPolicies) > 0:
+		return fmt.Sprintf("make %d changes to validators' own policies, from epoch %d", len(o.named()), o.OwnPolicies[0].From)
 	case o.Vouch != nil:
 		return fmt.Sprintf("vouch for every member that started before epoch %d", o.Vouch.Epoch)
 	case len(o.Retire) > 0:

@@ -31,6 +31,7 @@ func TestEveryKindOfOrderIsCountedSplitAndDescribed(t *testing.T) {
 	all := samples.Fill[Order]()
 	all.Ceremony = samples.Fill[*Ceremony]()
 	all.Delegate, all.Revoke = samples.Fill[*Delegation](), samples.Fill[[]SigningKey]()
+	all.OwnPolicies = samples.Fill[[]ValidatorsPolicy]()
 	filled := reflect.ValueOf(all)
 	summaries := map[string]bool{}
 	for i := range filled.NumField() {

@@ -29,6 +29,8 @@ type Order struct {
 	Placement *PlacementChange     `codec:"13,placement"`
 	Rule      *AutoReplacePolicy   `codec:"14,standing_rule"`
 	OpenLane  *OpenLane            `codec:"15,open_lane"`
+	// OwnPolicies is several of OwnPolicy, in order. So validators with different policies can share a record.
+	OwnPolicies []ValidatorsPolicy `codec:"103,validators_policies,critical"`
 
 	// These wait for the delay, unless Delay makes it longer.
 	Admit             []manifest.OperatorRecord `codec:"16,admit"`
@@ -47,6 +49,14 @@ type Order struct {
 
 	Delegate *Delegation  `codec:"101,delegate,critical"`
 	Revoke   []SigningKey `codec:"102,revoke,critical"` // a notice: delegated keys
+}
+
+// ValidatorsPolicies returns the own policies that the order sets, by either field.
+func (o *Order) ValidatorsPolicies() []ValidatorsPolicy {
+	if o.OwnPolicy != nil {
+		return []ValidatorsPolicy{*o.OwnPolicy}
+	}
+	return o.OwnPolicies
 }
 
 // IsNotice reports whether the order names no previous mandate, and may be sealed by a guardian key.

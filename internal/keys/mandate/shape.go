@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -30,7 +31,7 @@ func (o *Order) CheckShape() error {
 	kinds := []bool{
 		o.Create != nil, o.Import != nil, len(o.Reshare) > 0, len(o.Stop) > 0,
 		len(o.Withdraw) > 0, len(o.GiveUp) > 0, len(o.Free) > 0, len(o.TopUp) > 0,
-		o.Policy != nil, o.OwnPolicy != nil, o.Vouch != nil, len(o.Retire) > 0,
+		o.Policy != nil, o.OwnPolicy != nil, len(o.OwnPolicies) > 0, o.Vouch != nil, len(o.Retire) > 0,
 		o.Placement != nil, o.Rule != nil, o.OpenLane != nil,
 		len(o.Admit) > 0, o.Guardian != nil, o.Delay != nil, o.WithdrawalAddress != nil, o.Version != nil,
 		o.HotKey != nil, len(o.Cancel) > 0, o.Exit != nil, o.Ceremony != nil, o.Delegate != nil, len(o.Revoke) > 0,
@@ -43,7 +44,7 @@ func (o *Order) CheckShape() error {
 
 func (o *Order) checkLengths() error {
 	switch {
-	case max(len(o.named()), len(o.Moves()), len(o.Withdraw), len(o.GiveUp), len(o.Retire)) > MaxItems,
+	case max(len(o.named()), len(o.Moves()), len(o.Withdraw), len(o.GiveUp), len(o.Retire), len(o.OwnPolicies)) > MaxItems,
 		len(o.Admit) > MaxAdmitted:
 		return fmt.Errorf("a mandate names at most %d validators, or admits %d operators", MaxItems, MaxAdmitted)
 	case len(o.Cancel) > MaxCancelled:
@@ -64,13 +65,21 @@ func (o *Order) checkLengths() error {
 	return nil
 }
 
+// Keys returns those of the validators that the order names. A key that is yet to be made is left out.
+func (o *Order) Keys() (keys []tbls.PublicKey) {
+	for _, named := range o.named() {
+		if named.Key.BLS != (tbls.PublicKey{}) {
+			keys = append(keys, named.Key.BLS)
+		}
+	}
+	return keys
+}
+
 // named returns the validators that the order shows with their keys.
 func (o *Order) named() (named []Named) {
 	switch {
 	case o.Create != nil:
 		return nil
-	case o.OwnPolicy != nil:
-		return o.OwnPolicy.Validators
 	case o.Exit != nil:
 		return o.Exit.Validators
 	case o.Ceremony != nil:
@@ -78,6 +87,9 @@ func (o *Order) named() (named []Named) {
 	}
 	for _, move := range o.Moves() {
 		named = append(named, Named{move.ValidatorID, move.Key})
+	}
+	for _, policy := range o.ValidatorsPolicies() {
+		named = append(named, policy.Validators...)
 	}
 	for _, topUp := range o.TopUp {
 		named = append(named, Named{topUp.ValidatorID, topUp.Key})
@@ -133,6 +145,8 @@ func (o Order) Split() []Order {
 		return o.Ceremony.split()
 	case o.Placement != nil:
 		return o.Placement.split()
+	case len(o.OwnPolicies) > 0: // whoever packs them must mind their size too
+		return []Order{o}
 	case o.Policy != nil, o.Vouch != nil, o.Rule != nil, o.OpenLane != nil, o.Guardian != nil, o.Delay != nil,
 		o.WithdrawalAddress != nil, o.Version != nil, o.HotKey != nil, o.Delegate != nil:
 		return []Order{o}

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"unicode/utf8"
@@ -15,8 +16,29 @@ type Policy duty.Policy
 
 // OwnPolicy is where one validator departs from its pool's policy. A zero field follows the pool.
 type OwnPolicy struct {
-	FeeRecipient duty.Address `codec:"1,fee_recipient"`
-	Graffiti     string       `codec:"2,graffiti"`
+	FeeRecipient duty.Address     `codec:"1,fee_recipient"`
+	Graffiti     string           `codec:"2,graffiti"`
+	Builder      BuilderChoice    `codec:"100,builder,critical"`
+	Builders     duty.BuilderList `codec:"101,builders,critical"`
+	GasLimit     uint64           `codec:"102,gas_limit,critical"`
+}
+
+// BuilderChoice says whether a validator takes builders' blocks. The numbers are stored.
+type BuilderChoice uint8
+
+// The choices.
+const (
+	PoolsChoice  BuilderChoice = 0
+	UsesBuilders BuilderChoice = 1
+	NoBuilders   BuilderChoice = 2
+)
+
+// CheckGraffiti returns why no block can have a text as its graffiti.
+func CheckGraffiti(text string) error {
+	if len(text) > maxGraffiti || !utf8.ValidString(text) {
+		return fmt.Errorf("graffiti is UTF-8, of at most %d bytes", maxGraffiti)
+	}
+	return nil
 }
 
 // With returns the policy of a validator that has a policy of its own.
@@ -27,6 +49,10 @@ func (p Policy) With(own OwnPolicy) Policy {
 	if own.Graffiti != "" {
 		p.Graffiti = own.Graffiti
 	}
+	if own.Builder != PoolsChoice {
+		p.Builder = own.Builder == UsesBuilders
+	}
+	p.Builders, p.GasLimit = cmp.Or(own.Builders, p.Builders), cmp.Or(own.GasLimit, p.GasLimit)
 	return p
 }
 
@@ -37,13 +63,11 @@ func (p Policy) Check(spec duty.ChainSpec) error {
 	switch {
 	case p.FeeRecipient == duty.Address{}:
 		return errors.New("the fee recipient is zero, which would burn the fees")
-	case len(p.Graffiti) > maxGraffiti || !utf8.ValidString(p.Graffiti):
-		return fmt.Errorf("graffiti is UTF-8, of at most %d bytes", maxGraffiti)
 	case p.AttestationWait < 0 || p.AttestationWait >= deadline:
 		return fmt.Errorf("an attestation wait of %v does not end before the deadline, %v", p.AttestationWait, deadline)
 	case p.BlockDelay < 0 || p.BlockDelay > chain.LongestBlockDelay():
 		return fmt.Errorf("a block delay of %v leaves too little time to build and sign; give %v at most",
 			p.BlockDelay, chain.LongestBlockDelay())
 	}
-	return p.Builders.Check()
+	return cmp.Or(CheckGraffiti(p.Graffiti), p.Builders.Check())
 }

@@ -70,6 +70,7 @@ func TestADelegatedKeyGivesNoOtherOrder(t *testing.T) {
 		poolPolicy(1<<30, 3), ownPolicy(1<<30, 4), harmless, {Retire: ids{9}}, {Placement: &mandate.PlacementChange{Bar: ids{8}}},
 		usualRule, admit(20), {Guardian: guardianOf("thief")}, {Delay: new(time.Hour)}, {WithdrawalAddress: &duty.Address{6}},
 		{Version: new(uint32(2))}, p.State.NewHotKey(manifest.Key{1}, p.Now), {Cancel: digests{{1}}}, {Delegate: wider}, revocation,
+		{OwnPolicies: []mandate.ValidatorsPolicy{*ownPolicy(1<<30, 4).OwnPolicy}},
 	}
 	for _, order := range orders {
 		p.fork().orders(order, nil)

@@ -71,6 +71,8 @@ func (s *State) carryOut(m *mandate.Mandate) error {
 		return s.setPolicy(*m.Policy)
 	case m.OwnPolicy != nil:
 		return s.setOwnPolicy(m.OwnPolicy)
+	case len(m.OwnPolicies) > 0:
+		return forEach(m.OwnPolicies, func(change mandate.ValidatorsPolicy) error { return s.setOwnPolicy(&change) })
 	case m.Vouch != nil:
 		return s.vouch(m.Vouch)
 	case len(m.Retire) > 0:

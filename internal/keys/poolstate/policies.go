@@ -121,6 +121,9 @@ func (s *State) setOwnPolicy(change *mandate.ValidatorsPolicy) error {
 }
 
 func (s *State) checkOwnPolicy(own manifest.OwnPolicy) error {
+	if own.Builder > manifest.NoBuilders {
+		return fmt.Errorf("%d is no choice of builders", own.Builder)
+	}
 	return CheckPolicy(s.Definition, s.Definition.Policy.With(own))
 }
 

@@ -25,7 +25,7 @@ var (
 var notOurs = []string{".git", "bin", "dist", "runs"}
 
 // awaited matches the links to pages that are being written.
-var awaited = regexp.MustCompile(`\b(automation|integrations)\.md: no such file`)
+var awaited = regexp.MustCompile(`\b(integrations)\.md: no such file`)
 
 func TestEveryLinkAndAnchorResolves(t *testing.T) {
 	for _, broken := range brokenLinks(t, os.DirFS(root(t))) {

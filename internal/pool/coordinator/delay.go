@@ -61,7 +61,7 @@ func (c *command) confirmRipe() error {
 			trial, entries = next, append(entries, entry)
 		}
 	}
-	if len(entries) == 0 {
+	if len(entries) == 0 || c.folder.ReadOnly() {
 		return nil
 	}
 	records, err := c.sender.Send(c.ctx, c.folder.HotKey(), entries...)
@@ -144,7 +144,7 @@ func (p *Pool) Cancel(ctx context.Context, ids []string) ([]report.WaitingMandat
 	}
 	waiting := p.Waiting()
 	for _, id := range ids {
-		if !slices.ContainsFunc(waiting, func(w report.WaitingMandate) bool { return strings.EqualFold(w.ID, id) }) {
+		if !slices.ContainsFunc(waiting, func(w report.WaitingMandate) bool { return strings.EqualFold(w.ID, id) }) && !p.wasCancelled(id) {
 			return nil, fmt.Errorf("no mandate %.20q waits; `splitkey pool status` lists those that do", id)
 		}
 	}
@@ -169,6 +169,15 @@ func (p *Pool) Cancel(ctx context.Context, ids []string) ([]report.WaitingMandat
 		return nil, err
 	}
 	return chosen, nil
+}
+
+// wasCancelled is false for a mandate that was put in force before its cancellation.
+func (p *Pool) wasCancelled(id string) bool {
+	chain, _ := p.log.Mandates() // the caller fails without them
+	return slices.ContainsFunc(chain, func(m *mandate.Mandate) bool {
+		digest := m.Digest()
+		return strings.EqualFold(fmt.Sprintf("%x", digest[:6]), id) && p.State().Cancelled(digest) && !isInForce(p.State(), &m.Order)
+	})
 }
 
 func isWaiting(state *poolstate.State, digest manifest.Digest) bool {

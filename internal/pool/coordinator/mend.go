@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -33,12 +34,13 @@ func (p *Pool) SetRule(ctx context.Context, rule mandate.AutoReplacePolicy) erro
 	if err != nil {
 		return err
 	}
-	return asLastExport(c.orderForGood(func() ([]mandate.Order, error) {
-		if len(rule.Spares) == 0 && p.State().Rule == nil {
+	return c.orderForGood(func() ([]mandate.Order, error) {
+		present := p.State().Rule
+		if present == nil && len(rule.Spares) == 0 || present != nil && reflect.DeepEqual(present.AutoReplacePolicy, rule) {
 			return nil, nil
 		}
 		return []mandate.Order{{Rule: &rule}}, nil
-	}))
+	})
 }
 
 // beginReplacement is begin for a process that runs unattended. That confirms no mandate, which might be a thief's.

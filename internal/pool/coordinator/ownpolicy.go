@@ -36,14 +36,19 @@ func (p *Pool) ChangeOwnPolicy(
 	}
 	err = c.orderPolicy(func() (_ []mandate.Order, err error) {
 		first, err = p.policyEpoch(from)
-		schedules := make([]ownpolicy.Schedule, len(validators))
-		for i, v := range validators {
-			schedules[i].Validator = v.Named()
-			schedules[i].Policies = p.State().OwnPoliciesFrom(v.ValidatorID, first)
-		}
-		return ownpolicy.Change(schedules, change), err
+		forAll := func(_ mandate.Named, own *manifest.OwnPolicy) { change(own) }
+		return ownpolicy.Change(p.ownSchedules(validators, first), forAll), err
 	})
-	return first, asLastExport(err)
+	return first, err
+}
+
+func (p *Pool) ownSchedules(validators []*validator, from duty.Epoch) []ownpolicy.Schedule {
+	schedules := make([]ownpolicy.Schedule, len(validators))
+	for i, v := range validators {
+		schedules[i].Validator = v.Named()
+		schedules[i].Policies = p.State().OwnPoliciesFrom(v.ValidatorID, from)
+	}
+	return schedules
 }
 
 // finishOwnSeries sends what a change that was cut short has left out. If it is too late for that, it tells once, by
@@ -83,7 +88,8 @@ func (c *command) finishOwnSeries() error {
 func describeOwed(owed []mandate.Mandate) string {
 	var texts []string
 	for _, m := range owed {
-		if due := m.OwnPolicy; due != nil && len(due.Validators) > 0 {
+		if all := m.ValidatorsPolicies(); len(all) > 0 && len(all[len(all)-1].Validators) > 0 {
+			due := all[len(all)-1]
 			texts = append(texts, fmt.Sprintf("the policy due in epoch %d for %v and %d more, with the fee recipient %v",
 				due.From, due.Validators[0].Key, len(due.Validators)-1, due.Own.FeeRecipient))
 		}

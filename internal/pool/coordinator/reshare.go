@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/keyjob"
+	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/survey"
@@ -80,11 +82,24 @@ func (p *Pool) Move(ctx context.Context, keys []tbls.PublicKey, members []cluste
 // Refresh reshares these validators, or all if keys is empty, to the same members. The old shares do not combine with
 // the new ones. It passes over a validator whose last resharing is yet to take effect and gave every member a share.
 func (p *Pool) Refresh(ctx context.Context, keys []tbls.PublicKey) (*report.Outcome, error) {
+	return p.RefreshUpTo(ctx, keys, math.MaxUint64)
+}
+
+// RefreshUpTo is Refresh for the validators whose newest shares are from one of the log's first records.
+func (p *Pool) RefreshUpTo(ctx context.Context, keys []tbls.PublicKey, records uint64) (*report.Outcome, error) {
 	m, err := p.beginMoving(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
-	return m.move(planner.Refresh(m.keys, p.State().EpochAt(time.Now())))
+	request := planner.Refresh(m.keys, p.State().EpochAt(time.Now()))
+	choose := request.Choose
+	request.Choose = func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
+		if v.Newest() != nil && v.Newest().Record > records {
+			return nil, nil
+		}
+		return choose(v, candidates)
+	}
+	return m.move(request)
 }
 
 // PreviewRebalance says what Rebalance would do, and changes nothing. Rebalance draws its own choice among equals.

@@ -30,7 +30,7 @@ const (
 // keepSeries comes before the first of some signed mandates is sent. It returns the files that are of no use once all
 // of them are in the log.
 func (p *Pool) keepSeries(mandates []mandate.Mandate) (covered []string, err error) {
-	if mandates[0].Policy == nil && mandates[0].OwnPolicy == nil {
+	if mandates[0].Policy == nil && mandates[0].OwnPolicy == nil && !packsSchedule(mandates) {
 		return nil, nil
 	}
 	if covered, err = p.seriesCoveredBy(mandates); err != nil || len(mandates) < 2 || !followEachOther(mandates) {
@@ -39,13 +39,19 @@ func (p *Pool) keepSeries(mandates []mandate.Mandate) (covered []string, err err
 	return covered, manifest.Save(p.seriesPath(mandates), &mandatefile.File{Mandates: mandates})
 }
 
+// packsSchedule reports whether packed own policies begin in several epochs. Otherwise none brings a schedule back.
+func packsSchedule(mandates []mandate.Mandate) bool {
+	first, last := mandates[0].OwnPolicies, mandates[len(mandates)-1].OwnPolicies
+	return len(first) > 0 && len(last) > 0 && first[0].From != last[len(last)-1].From
+}
+
 func (p *Pool) seriesPath(mandates []mandate.Mandate) string {
 	var digests []manifest.Digest
 	for _, m := range mandates {
 		digests = append(digests, m.Digest())
 	}
 	dir := unfinishedPolicyDir
-	if len(mandates) > 0 && mandates[0].OwnPolicy != nil {
+	if len(mandates) > 0 && mandates[0].ValidatorsPolicies() != nil {
 		dir = unfinishedOwnPolicyDir
 	}
 	return p.folder.Path(dir, p.seriesName(digests))
@@ -111,7 +117,7 @@ func (p *Pool) loadOldSeries(path string) (series keptSeries, _ error) {
 // seriesCoveredBy returns the files that are of no use once some mandates are in the log: their own, and each series of
 // which they order all that is owed. Mandates that were drafted in another folder know nothing of the rest.
 func (p *Pool) seriesCoveredBy(mandates []mandate.Mandate) (paths []string, _ error) {
-	if mandates[0].OwnPolicy != nil {
+	if mandates[0].ValidatorsPolicies() != nil {
 		return []string{p.seriesPath(mandates)}, nil
 	}
 	logged, _, err := p.policyHistory()

@@ -42,9 +42,12 @@ type Access struct {
 	Cost vault.Cost
 	// ReadOnly takes no password, no key and no lock, and saves nothing.
 	ReadOnly bool
+	// Reader is for a command that changes nothing, and may save what it learns. It never waits for a lock or fails for
+	// one: beside another command it goes on with its keys and a copy of the store, and saves nothing.
+	Reader bool
 	// StoreURL names a PostgreSQL database that takes the place of StoreFile.
 	StoreURL string
-	// Waiting is called if another machine's command has that database, and must end first.
+	// Waiting is called if another command has that database, or a Reader has the folder, and must end first.
 	Waiting func()
 }
 
@@ -54,14 +57,15 @@ type Folder struct {
 	Pool       manifest.Digest // the pool's id
 	Store      *store.Store
 
-	dir     string
-	access  Access
-	lock    io.Closer          // nil if the folder is only read
-	hotKey  ed25519.PrivateKey // nil if the folder is only read, or has lost that key
-	nextKey ed25519.PrivateKey // nil unless NextKeyFile exists
-	cheats  map[manifest.Key]bool
-	records manifest.Roster // those that are later than the log's
-	notes   *Notes          // nil until a command needs them
+	dir      string
+	access   Access
+	lock     io.Closer          // nil if the folder is only read
+	isBeside bool               // it is a Reader's, and another command has the folder or the store
+	hotKey   ed25519.PrivateKey // nil if the folder is Keyless, or has lost that key
+	nextKey  ed25519.PrivateKey // nil unless NextKeyFile exists
+	cheats   map[manifest.Key]bool
+	records  manifest.Roster // those that are later than the log's
+	notes    *Notes          // nil until a command needs them
 }
 
 // Check fails if a folder is that of a pool from before the log. Such a folder is left as it is.
@@ -124,25 +128,40 @@ func Open(ctx context.Context, dir string, access Access) (*Folder, error) {
 	return f, nil
 }
 
-// openStore first takes the folder's lock and its keys, unless the folder is only read.
+// openStore first takes the folder's lock and its keys, unless the folder is Keyless.
 func (f *Folder) openStore(ctx context.Context) (err error) {
 	location := cmp.Or(f.access.StoreURL, f.Path(StoreFile))
-	if f.ReadOnly() {
-		f.Store, err = store.Snapshot(ctx, location, f.Pool)
+	if !f.Keyless() {
+		if err := f.takeLockAndKeys(ctx); err != nil {
+			return err
+		}
+	}
+	switch {
+	case f.ReadOnly():
+	case !f.access.Reader:
+		f.Store, err = store.Open(ctx, location, f.Pool, f.access.Waiting)
 		return err
+	default:
+		if f.Store, err = store.OpenIfFree(ctx, location, f.Pool); !errors.Is(err, store.ErrBusy) {
+			return err
+		}
+		f.isBeside = true
 	}
-	f.lock, err = disk.Lock(f.dir)
-	if errors.Is(err, disk.ErrLocked) {
-		return fmt.Errorf("%w. `splitkey pool status --read-only` works meanwhile", err)
-	}
-	if err != nil {
-		return err
-	}
-	if err := f.loadHotKeys(); err != nil {
-		return err
-	}
-	f.Store, err = store.Open(ctx, location, f.Pool, f.access.Waiting)
+	f.Store, err = store.Snapshot(ctx, location, f.Pool)
 	return err
+}
+
+func (f *Folder) takeLockAndKeys(ctx context.Context) (err error) {
+	if f.access.Reader {
+		f.lock, err = f.lockToRead()
+		f.isBeside = errors.Is(err, disk.ErrLocked)
+	} else {
+		f.lock, err = f.lockToWrite(ctx)
+	}
+	if err != nil && !f.isBeside {
+		return err
+	}
+	return f.loadHotKeys()
 }
 
 // Close unlocks the folder for other processes.
@@ -156,8 +175,11 @@ func (f *Folder) Close() (err error) {
 	return err
 }
 
-// ReadOnly reports whether the folder was opened with no key and no lock.
-func (f *Folder) ReadOnly() bool { return f.access.ReadOnly }
+// Keyless reports whether the folder was opened with no password.
+func (f *Folder) Keyless() bool { return f.access.ReadOnly }
+
+// ReadOnly reports whether nothing may be saved. Store is then a copy in memory.
+func (f *Folder) ReadOnly() bool { return f.Keyless() || f.isBeside }
 
 // Path returns the path of something in the folder.
 func (f *Folder) Path(name ...string) string { return filepath.Join(f.dir, filepath.Join(name...)) }

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -83,14 +84,41 @@ func LoadGuardianKey(path string, password vault.Password) (ed25519.PrivateKey, 
 	return loadKey(path, guardianKind, password)
 }
 
+// CheckPassword fails unless a password opens a folder's hot key.
+func CheckPassword(dir string, password vault.Password) error {
+	_, err := loadKey(filepath.Join(dir, KeyFile), hotKind, password)
+	return err
+}
+
 func (f *Folder) loadHotKeys() (err error) {
-	if exists(f.Path(KeyFile)) {
-		f.hotKey, err = loadKey(f.Path(KeyFile), hotKind, f.access.Password)
-	}
-	if err == nil && exists(f.Path(NextKeyFile)) {
-		f.nextKey, err = loadKey(f.Path(NextKeyFile), hotKind, f.access.Password)
+	if f.hotKey, err = f.loadHotKey(KeyFile); err == nil {
+		f.nextKey, err = f.loadHotKey(NextKeyFile)
 	}
 	return err
+}
+
+// loadHotKey returns nil if there is no such file. Beside a Reader, another command may be renaming it.
+func (f *Folder) loadHotKey(file string) (ed25519.PrivateKey, error) {
+	key, err := loadKey(f.Path(file), hotKind, f.access.Password)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return key, err
+}
+
+// findHotKey is FollowHotKey for a Reader beside another command, which may be changing the key. It moves no file.
+func (f *Folder) findHotKey(named manifest.Key) error {
+	for _, file := range []string{NextKeyFile, draftedKeyFile(named), KeyFile} { // the order in which a key moves
+		key, err := f.loadHotKey(file)
+		if err != nil {
+			return err
+		}
+		if isKey(key, named) {
+			f.hotKey = key
+			break
+		}
+	}
+	return nil
 }
 
 func isKey(private ed25519.PrivateKey, public manifest.Key) bool {
@@ -109,8 +137,11 @@ func draftedKeyFile(key manifest.Key) string { return fmt.Sprintf("pool.%x.vault
 // FollowHotKey makes the key that the log names the folder's hot key, if the folder has it in another vault.
 // The key that it replaces is set aside and not deleted, since a reorg can bring that one back.
 func (f *Folder) FollowHotKey(named manifest.Key) error {
-	if f.ReadOnly() || f.HasHotKey(named) {
+	if f.Keyless() || f.HasHotKey(named) {
 		return nil
+	}
+	if f.isBeside {
+		return f.findHotKey(named)
 	}
 	key, file := f.nextKey, NextKeyFile
 	if !isKey(key, named) {
@@ -185,7 +216,7 @@ func (f *Folder) MakeNextKey(cost vault.Cost) (manifest.Key, error) {
 // PayerSecret returns the secret of the account that pays for the pool's records. It makes one if the folder has none.
 // The account has a vault of its own, so that its ether outlasts a change of the hot key.
 func (f *Folder) PayerSecret() ([]byte, error) {
-	if f.ReadOnly() {
+	if f.Keyless() || f.isBeside && !exists(f.Path(PayerFile)) {
 		return nil, errors.New("a folder that is only read sends nothing")
 	}
 	path := f.Path(PayerFile)

@@ -41,6 +41,8 @@ type Copy struct {
 	readAt                time.Time       // when the head was read
 	failure               error           // of the last reading
 	snapshotAt            uint64          // how many records the folder's snapshot has
+
+	isFromSnapshot, distrustsSnapshot bool
 }
 
 // step is a record, and the state after it.
@@ -65,19 +67,24 @@ func (c *Copy) load() error {
 	}
 	c.list, c.ahead, c.voids = lane.List{}.Append(headers...), nil, map[anchor.Word]error{}
 	c.stored = c.list
-	if c.final, c.bodiless = c.loadSnapshot(); c.final == nil || !c.list.Has(tipOf(c.final)) {
+	c.final, c.bodiless = c.loadSnapshot()
+	if c.isFromSnapshot = c.final != nil && c.list.Has(tipOf(c.final)); !c.isFromSnapshot {
 		c.bodiless = nil
 		if c.final, err = c.origin(); err != nil {
 			return err
 		}
 	}
-	c.final = c.final.VerifiedBy(&poolstate.Verifier{Cores: runtime.GOMAXPROCS(0), Remembers: true})
+	c.final = verified(c.final)
 	c.snapshotAt = c.final.Records
 	// What cannot be folded from the store alone is left to Sync.
 	if err := c.extend(context.Background(), nil); err != nil && c.folder.Store.Failed() {
 		return err
 	}
 	return nil
+}
+
+func verified(s *poolstate.State) *poolstate.State {
+	return s.VerifiedBy(&poolstate.Verifier{Cores: runtime.GOMAXPROCS(0), Remembers: true})
 }
 
 func tipOf(s *poolstate.State) anchor.Tip { return anchor.Tip{Word: s.Word, Count: s.Records} }
@@ -194,6 +201,9 @@ func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources)
 	}
 	list = list.Prefix(int(head.Tip.Count))
 	list = list.Through(head.Block.Time)
+	if err := c.recheckSnapshot(list); err != nil {
+		return err
+	}
 	if !list.Has(tipOf(c.final)) {
 		return fmt.Errorf("execution node %s lacks records that this folder has seen final: let it catch up, or name "+
 			"another with --execution. If this folder was misled, remove %s", node.Name(), c.folder.Path(folder.StateFile))

@@ -1,11 +1,13 @@
 package logcopy
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"os"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -27,8 +29,7 @@ func (s *signedSnapshot) digest() manifest.Digest {
 	return manifest.Hash(snapshotFormat, signedSnapshot{State: hash[:], Bodiless: s.Bodiless})
 }
 
-// loadSnapshot returns nil unless the folder has a sound snapshot. A folder that is only read has no key, and asks for
-// the signature of the hot key that the snapshot names.
+// loadSnapshot returns nil unless the folder has a sound snapshot.
 func (c *Copy) loadSnapshot() (_ *poolstate.State, bodiless []uint64) {
 	data, err := os.ReadFile(c.folder.Path(folder.StateFile))
 	if err != nil {
@@ -43,7 +44,7 @@ func (c *Copy) loadSnapshot() (_ *poolstate.State, bodiless []uint64) {
 		return nil, nil
 	}
 	signer := state.HotKey.Key
-	if !c.folder.ReadOnly() && !c.folder.HasHotKey(signer) {
+	if !c.folder.HasHotKey(signer) && !c.isOnlyHotKey(signer, c.list) {
 		return nil, nil
 	}
 	if !signer.Signed(saved.digest(), saved.Signature) {
@@ -52,16 +53,45 @@ func (c *Copy) loadSnapshot() (_ *poolstate.State, bodiless []uint64) {
 	return state, saved.Bodiless
 }
 
-// SaveSnapshot spares the next command the fold of the records that are final now.
-func (c *Copy) SaveSnapshot() error {
-	if c.final.Records == c.snapshotAt || !c.final.Opened || !c.folder.HasHotKey(c.final.HotKey.Key) {
+// isOnlyHotKey is for a folder with no key, which cannot take the snapshot's word for who may sign it. It reports whether
+// the definition names a key, and no record can have replaced that: only a guardian key seals such a record.
+func (c *Copy) isOnlyHotKey(key manifest.Key, list lane.List) bool {
+	if !c.folder.Keyless() || c.distrustsSnapshot || key != c.folder.Definition.HotKey || c.folder.Definition.HasOldLog() {
+		return false
+	}
+	for i := range list.Len() {
+		if sealer, _ := lane.ClaimedSealer(list.Header(i)); sealer != lane.Ed25519Sealer(key) {
+			return false
+		}
+	}
+	return true
+}
+
+// recheckSnapshot folds from the start if the chain's headers show what the store's have hidden from isOnlyHotKey.
+func (c *Copy) recheckSnapshot(list lane.List) error {
+	if !c.folder.Keyless() || !c.isFromSnapshot || c.isOnlyHotKey(c.folder.Definition.HotKey, list) {
 		return nil
 	}
-	saved := signedSnapshot{State: c.final.Snapshot(), Bodiless: c.bodiless}
-	saved.Signature = manifest.Sign(c.folder.HotKey(), saved.digest())
-	if err := disk.Save(c.folder.Path(folder.StateFile), snapshotFormat.Encode(&saved)); err != nil {
+	c.distrustsSnapshot = true
+	return c.load()
+}
+
+// SaveSnapshot spares the next command the fold of the records that are final now.
+func (c *Copy) SaveSnapshot() error {
+	if c.folder.ReadOnly() || c.final.Records == c.snapshotAt || !c.final.Opened || !c.folder.HasHotKey(c.final.HotKey.Key) {
+		return nil
+	}
+	signed := SignSnapshot(c.folder.HotKey(), c.final, c.bodiless)
+	if err := disk.Save(c.folder.Path(folder.StateFile), signed); err != nil {
 		return err
 	}
 	c.snapshotAt = c.final.Records
 	return nil
+}
+
+// SignSnapshot returns the contents of a snapshot's file.
+func SignSnapshot(hotKey ed25519.PrivateKey, state *poolstate.State, bodiless []uint64) []byte {
+	saved := signedSnapshot{State: state.Snapshot(), Bodiless: bodiless}
+	saved.Signature = manifest.Sign(hotKey, saved.digest())
+	return snapshotFormat.Encode(&saved)
 }

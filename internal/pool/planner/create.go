@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,9 +23,14 @@ type ValidatorOptions struct {
 	Gwei        uint64       // the deposit; 32 ETH by default
 	Withdrawal  duty.Address // one of the pool's; the definition's by default
 	manifest.OwnPolicy
+	Batch     string // a name from which the validators' ids follow; see BatchID
 	Customer  string
 	Committee []cluster.OperatorID // for an import: the members, if the staker names them
 }
+
+// ErrPlanWaits refuses a second plan.
+var ErrPlanWaits = errors.New("validators of the last plan are not made yet: run `splitkey pool create`, " +
+	"or give them up with `splitkey pool discard`")
 
 // Plan returns the order for one new validator with each committee.
 func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, now time.Time) (order mandate.Create, err error) {
@@ -33,8 +39,7 @@ func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, 
 		waiting++
 	}
 	if waiting > 0 {
-		return order, fmt.Errorf("%d validators of the last plan are not made yet: run `splitkey pool create`, "+
-			"or give them up with `splitkey pool discard`", waiting)
+		return order, fmt.Errorf("%d %w", waiting, ErrPlanWaits)
 	}
 	for _, w := range p.Log.Waiting {
 		asked := w.Mandate.WithdrawalAddress
@@ -44,6 +49,19 @@ func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, 
 				*asked, max(0, p.Log.RipeAt(w).Sub(now)).Round(time.Second))
 		}
 	}
+	order, err = p.Terms(options)
+	for i, members := range committees {
+		id := randomDigest()
+		if options.Batch != "" {
+			id = BatchID(p.Log.Pool, options.Batch, i)
+		}
+		order.Keys = append(order.Keys, mandate.NewKey{ValidatorID: id, Members: members})
+	}
+	return order, err
+}
+
+// Terms returns the order for no validators with some options.
+func (p Pool) Terms(options ValidatorOptions) (order mandate.Create, err error) {
 	prefix := byte(deposit.Execution)
 	if options.Compounding {
 		prefix = deposit.Compounding
@@ -51,9 +69,6 @@ func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, 
 	order = mandate.Create{Scheme: mandate.SchemeBLS, Own: options.OwnPolicy}
 	order.Gwei = cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
 	order.Credentials, err = deposit.NewCredentials(prefix, cmp.Or(options.Withdrawal, p.Log.Definition.Withdrawal))
-	for _, members := range committees {
-		order.Keys = append(order.Keys, mandate.NewKey{ValidatorID: randomDigest(), Members: members})
-	}
 	return order, err
 }
 

@@ -46,7 +46,7 @@ type Written struct {
 }
 
 // Write saves requests as a list of transactions, and as batches for a Safe. The folder appears whole, and is named after
-// its kind and its contents.
+// its kind and its contents, less the fees.
 func Write(poolDir, kind string, chainID uint64, all []Request) (Written, error) {
 	transactions := make([]Transaction, len(all))
 	for i, r := range all {
@@ -54,7 +54,11 @@ func Write(poolDir, kind string, chainID uint64, all []Request) (Written, error)
 		transactions[i].ChainID, transactions[i].From = execution.Quantity(chainID), r.From
 	}
 	list := encode(transactions)
-	hash := anchor.Keccak(list)
+	unpriced := slices.Clone(transactions) // the same request at another fee is a repeat too
+	for i := range unpriced {
+		unpriced[i].Value = 0
+	}
+	hash := anchor.Keccak(encode(unpriced))
 	batches, addresses := split(all)
 	w := Written{Dir: filepath.Join(poolDir, Dir, fmt.Sprintf("%s-%x", kind, hash[:6])), Addresses: addresses, Batches: len(batches)}
 	if _, err := os.Stat(w.Dir); err == nil {

@@ -54,7 +54,8 @@ type Stake struct {
 	LeavingGwei  uint64 // by pending withdrawals
 	ArrivingGwei uint64 // by pending consolidations
 
-	spent bool // its leanXMSS key is lost, or ends before Izar. XMSS is then nil, and it can get no other
+	into  *Stake // the pool's validator into which its consolidation is pending, or nil
+	spent bool   // its leanXMSS key is lost, or ends before Izar. XMSS is then nil, and it can get no other
 }
 
 func (s *Stake) String() string { return fmt.Sprintf("validator %d (%v)", s.Index, s.Key) }
@@ -188,6 +189,9 @@ func (c *Chain) addQueues(ctx context.Context, node *beacon.Client, state beacon
 	}
 	for _, p := range ours {
 		find(c.Stakes, p.Target).ArrivingGwei += find(sources, p.Source).Gwei
+		if source := find(c.Stakes, p.Source); source != nil {
+			source.into = find(c.Stakes, p.Target)
+		}
 	}
 	return nil
 }

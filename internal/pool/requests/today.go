@@ -70,6 +70,9 @@ func (c *Chain) Compound(s *Stake) (Request, error) {
 // Consolidate has a source exit, and its stake go to a target. It adds that to the target's arriving stake, so that the
 // next source is held to the room that is left.
 func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
+	if source.into == target {
+		return Request{}, fmt.Errorf("%w, since the chain has that consolidation already", ErrNeedless)
+	}
 	if err := cmp.Or(source.checkOngoing(), c.checkServed(source), source.checkNoWithdrawal()); err != nil {
 		return Request{}, err
 	}

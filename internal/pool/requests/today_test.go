@@ -36,6 +36,9 @@ func TestAValidatorCompoundsTakesTwoOthersAndPaysAPartOut(t *testing.T) {
 		if c = r.read(); c.Stakes[0].ArrivingGwei != 64e9 || !c.Stakes[3].Status.Leaving() {
 			r.Errorf("%d Gwei are to arrive, and the last is %s", c.Stakes[0].ArrivingGwei, c.Stakes[3].Status)
 		}
+		if _, err := c.Consolidate(c.Stakes[1], c.Stakes[0]); !errors.Is(err, ErrNeedless) {
+			r.Errorf("a repeat gives %v", err)
+		}
 		r.runTo(6.1)
 		c = r.read()
 		send(must(c.Withdraw(c.Stakes[0], 10.5e9)))
@@ -123,6 +126,7 @@ func TestFilesHoldEachRequestOnceAndInOrder(t *testing.T) {
 	}
 	all, dir := must(c.Register(c.Plan(320), ledger.ChainID, Timing{})), t.TempDir()
 	written := must(Write(dir, "izar", ledger.ChainID, all))
+	all[0].Value++ // the fee has risen
 	if again := must(Write(dir, "izar", ledger.ChainID, all)); written.Again || !again.Again || again.Dir != written.Dir || written.Addresses != 2 {
 		t.Errorf("%+v, and then %+v", written, again)
 	}

@@ -64,15 +64,18 @@ func connect(ctx context.Context, url string, pool manifest.Digest) (_ *postgres
 	return &postgres{conn: conn, pool: pool, schema: schema}, name, nil
 }
 
-// lock waits until no other command writes to the pool's store. If it has to wait, it first calls waiting.
-func (p *postgres) lock(ctx context.Context, waiting func()) error {
+// lock waits until no other command writes to the pool's store. If it has to wait, it first calls waiting, which may
+// refuse that.
+func (p *postgres) lock(ctx context.Context, waiting func() error) error {
 	key := int64(binary.BigEndian.Uint64(p.pool[:]))
 	var locked bool
 	if err := p.conn.QueryRow(ctx, `SELECT pg_try_advisory_lock($1)`, key).Scan(&locked); err != nil {
 		return err
 	}
 	if !locked {
-		waiting()
+		if err := waiting(); err != nil {
+			return err
+		}
 		if _, err := p.conn.Exec(ctx, `SELECT pg_advisory_lock($1)`, key); err != nil {
 			return err
 		}

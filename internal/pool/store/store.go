@@ -79,6 +79,18 @@ type Store struct {
 // Only one command at a time may have a store open. For a file, the caller sees to that.
 // For a server, Open waits for its turn, and calls waiting first.
 func Open(ctx context.Context, location string, pool manifest.Digest, waiting func()) (*Store, error) {
+	return openInTurn(ctx, location, pool, func() error { waiting(); return nil })
+}
+
+// ErrBusy says that another command has the server's store.
+var ErrBusy = errors.New("another command has it")
+
+// OpenIfFree is Open, but fails with ErrBusy in place of waiting.
+func OpenIfFree(ctx context.Context, location string, pool manifest.Digest) (*Store, error) {
+	return openInTurn(ctx, location, pool, func() error { return ErrBusy })
+}
+
+func openInTurn(ctx context.Context, location string, pool manifest.Digest, waiting func() error) (*Store, error) {
 	if !IsURL(location) {
 		db, err := createSQLite(location)
 		if err != nil {

@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/customers"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/ownpolicy"
+	"github.com/splitkey/splitkey/internal/pool/settings"
+)
+
+// Settings reads the log, and returns each validator's own settings. It needs no key.
+// With folder.ErrForeignCustomers it returns them too, less the customers.
+func (p *Pool) Settings(ctx context.Context) ([]settings.Row, error) {
+	if err := p.ReadLog(ctx); err != nil {
+		return nil, err
+	}
+	book, err := p.Customers()
+	if err != nil && !errors.Is(err, folder.ErrForeignCustomers) {
+		return nil, err
+	}
+	return settings.List(p.State(), book), err
+}
+
+// SettingsEpochs says from when changed settings hold.
+type SettingsEpochs struct {
+	Policies duty.Epoch // zero for as soon as they safely can
+	// Customers is nil for the next epoch. A validator's first customer then has it from the start.
+	Customers *duty.Epoch
+}
+
+// ApplySettings saves the changes of customers, and then orders those of policies. It returns the epoch from which the
+// policies hold, or zero if it has ordered none. With no changes, it still finishes what an earlier call began.
+func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, from SettingsEpochs) (first duty.Epoch, _ error) {
+	c, err := p.begin(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(p.changeCustomers(changes, from.Customers), c.finishOwnSeries()); err != nil {
+		return 0, err
+	}
+	var validatorIDs []manifest.Digest
+	changesOf := map[manifest.Digest][]settings.Change{}
+	for _, change := range filter(changes, func(c settings.Change) bool { return c.Column != settings.Customer }) {
+		validatorIDs = append(validatorIDs, change.ValidatorID)
+		changesOf[change.ValidatorID] = append(changesOf[change.ValidatorID], change)
+	}
+	validatorIDs = slices.Compact(validatorIDs)
+	ordersFrom := func(epoch duty.Epoch) []mandate.Order {
+		schedules := p.ownSchedules(p.current(validatorIDs), epoch)
+		return ownpolicy.Pack(ownpolicy.Change(schedules, func(v mandate.Named, own *manifest.OwnPolicy) {
+			for _, change := range changesOf[v.ValidatorID] {
+				change.ApplyTo(own)
+			}
+		}))
+	}
+	err = c.orderPolicy(func() ([]mandate.Order, error) {
+		epoch, err := p.policyEpoch(from.Policies)
+		orders := ordersFrom(epoch)
+		// A record whose block comes too late for its epoch is void. So we count on no more than one in two slots.
+		if more := 2 * len(orders) / int(p.Definition().ChainSpec.SlotsPerEpoch); more > 0 && from.Policies == 0 {
+			epoch += duty.Epoch(more)
+			orders = ordersFrom(epoch)
+		}
+		if len(orders) > 0 {
+			first = epoch
+		}
+		return orders, err
+	})
+	return first, err
+}
+
+func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch) error {
+	now := time.Now()
+	return p.folder.UpdateCustomers(func(book customers.Book) {
+		for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.Customer }) {
+			term := customers.Term{Name: change.To}
+			if from != nil {
+				term.From = *from
+			} else if len(book.Terms(change.ValidatorID)) > 0 {
+				term.From = p.State().EpochAt(now) + 1
+			}
+			book.Assign(change.ValidatorID, term, now)
+		}
+	})
+}
