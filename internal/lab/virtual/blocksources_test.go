@@ -59,18 +59,15 @@ func TestEachProposalsSourceAndValueAreRecorded(t *testing.T) {
 	}
 }
 
-// checkBlockSources holds an operator's totals, metrics and log to its list, and returns the known values of included blocks.
+// checkBlockSources holds an operator's totals and metrics to its list, and returns the known values of included blocks.
 func checkBlockSources(t *testing.T, o *virtual.Operator, source duty.PayloadSource) (values []uint64) {
-	var latest tracker.Proposal
 	var want tracker.SourceTotal
 	status := o.Status()
 	for _, p := range status.LatestProposals {
 		if p.Fate != tracker.FateIncluded || p.Source != source {
 			continue
 		}
-		if want.Blocks++; want.Blocks == 1 {
-			latest = p
-		}
+		want.Blocks++
 		if p.Gwei != nil {
 			values = append(values, *p.Gwei)
 			want.Valued++
@@ -84,9 +81,8 @@ func checkBlockSources(t *testing.T, o *virtual.Operator, source duty.PayloadSou
 		fmt.Sprintf("splitkey_blocks_total{source=%q} %d\n", source, want.Blocks),
 		fmt.Sprintf("splitkey_blocks_valued_total{source=%q} %d\n", source, want.Valued),
 		fmt.Sprintf("splitkey_block_value_gwei_total{source=%q} %d\n", source, want.Gwei),
-		fmt.Sprintf("slot %d: the committee chose validator %d's block: %v", latest.Slot, latest.Validator, latest.Payload),
 	} {
-		if !strings.Contains(o.Metrics()+o.Log(), text) {
+		if !strings.Contains(o.Metrics(), text) {
 			t.Errorf("operator %d does not say: %s", o.ID, text)
 		}
 	}

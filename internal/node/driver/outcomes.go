@@ -26,8 +26,8 @@ func (d *Driver) BadSlots() uint64 { return d.badSlots.Load() }
 func (d *Driver) settle(traces []engine.DutyTrace) {
 	missed, example := d.duties.Settle(traces)
 	for _, t := range traces {
-		if earnings := t.Trace.Earnings; earnings.Source != "" { // the log outlives the tracker
-			d.cfg.Log.Info(fmt.Sprintf("slot %d: the committee chose validator %d's block: %v",
+		if earnings := t.Trace.Earnings; earnings.Source != "" { // a healthy operator is quiet at the usual level
+			d.cfg.Log.Debug(fmt.Sprintf("slot %d: the committee chose validator %d's block: %v",
 				t.Duty.Slot, t.Duty.Validator, tracker.PayloadOf(earnings)))
 		}
 	}
