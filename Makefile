@@ -18,7 +18,7 @@ export CGO_ENABLED := 1
 TOOLS := $(CURDIR)/runs/tools
 export PATH := $(PATH):$(TOOLS)
 
-.PHONY: izar whole-key swtpm restarts old-disks large-old-disks deep-keeper
+.PHONY: helm install-test izar whole-key swtpm restarts old-disks large-old-disks deep-keeper
 .PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models deep-marks mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
@@ -250,6 +250,13 @@ fuzz: ## every fuzz target, on FUZZ inputs each
 		echo "$$file $$target"; \
 		go test -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZ) "./$$(dirname "$$file")" || exit 1; \
 	done
+
+helm: build ## Helm checks the chart, and its pods' commands run with no cluster; needs busybox, and helm or micromamba
+	@.ci/helm "$(TOOLS)"
+	@$(begin-tests); $(call go-test,chart,-count=1 ./deploy/helm); $(end-tests)
+
+install-test: ## `go install` of the last commit, from a module proxy in a folder, gives programs that know their version
+	deploy/try-install.sh
 
 release: ## dist/: static programs and container images for amd64 and arm64, with checksums; needs gcc for both
 	deploy/release.sh dist

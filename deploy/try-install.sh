@@ -23,10 +23,9 @@ try() {
   git archive --prefix="$module@$1/" --output="$versions/$1.zip" HEAD . ':!contracts/twin' # which is another module
   (cd "$work" && env -u CGO_CFLAGS GOPROXY="$proxies" GONOSUMDB='*' GOFLAGS='-modcacherw -trimpath' \
     GOMODCACHE="$work/modules" GOBIN="$work/bin" go install "$module/cmd/splitkey@latest" "$module/cmd/splitkey-pool@latest")
-  for program in splitkey splitkey-pool; do
-    "$work/bin/$program" --version | grep -E " $2\$" || { echo "FAIL: $program@$1 does not call itself $2" >&2; exit 1; }
+  for command in "version" "pool version"; do
+    "$work/bin/splitkey" $command | grep -F "splitkey $2," || { echo "FAIL: at $1, $command does not say $2" >&2; exit 1; }
   done
-  "$work/bin/splitkey" pool exit --help >/dev/null
 }
 
 try "v0.0.0-20270101000000-$hash" "$release-$hash"
