@@ -25,7 +25,7 @@ func restoreCommand(o *options) *cobra.Command {
 		Short: "Make an operator's folder from a backup, with its keys, settings and pools",
 		Long: `Make the folder that --dir names from a file of "splitkey backup". It needs that file's password, and no network.
 It replaces no vault, and refuses a folder that has a slashing store. A repeat changes nothing.
-Flags and variables change the restored settings. A backup by v0.2.0 has none: give --beacon, and serve the pools again.
+Flags and variables change the restored settings. A backup by v0.2.0 has none: give --beacon and --execution, and serve the pools again.
 
 Start the operator only once the old process is gone for good, and the clock is right.
 It then catches up from the chain and its peers before it signs, and fetches the tables of any leanXMSS keys.`,

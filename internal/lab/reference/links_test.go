@@ -24,14 +24,9 @@ var (
 // notOurs are the folders at the top that builds and runs leave behind.
 var notOurs = []string{".git", "bin", "dist", "runs"}
 
-// awaited matches the links to pages that are being written.
-var awaited = regexp.MustCompile(`\b(integrations)\.md: no such file`)
-
 func TestEveryLinkAndAnchorResolves(t *testing.T) {
 	for _, broken := range brokenLinks(t, os.DirFS(root(t))) {
-		if !awaited.MatchString(broken) {
-			t.Error(broken)
-		}
+		t.Error(broken)
 	}
 }
 

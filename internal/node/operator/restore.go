@@ -131,7 +131,7 @@ func (r Restoration) config(backup *sharedb.Contents) (*Config, error) {
 		return nil, err
 	}
 	if text == nil && len(config.Beacon) == 0 {
-		return nil, fmt.Errorf("%s has the keys and no settings: name the operator's beacon node with --beacon URL", r.Backup)
+		return nil, fmt.Errorf("%s has the keys and no settings: name the operator's nodes with --beacon URL and --execution URL", r.Backup)
 	}
 	_, err = config.Complete()
 	return config, err

@@ -125,7 +125,7 @@ func (c *command) signExits(
 		if onChain, err = c.expectedStates(keysOf(validators), *firstIndex, onChain); err != nil {
 			return nil, nil, err
 		}
-		epoch = min(epoch, now.Chain.CapellaEpoch())
+		epoch = min(epoch, now.CapellaEpoch())
 	}
 	keys, err := c.surveyed(validators)
 	if err != nil {
