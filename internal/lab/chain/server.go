@@ -40,6 +40,11 @@ type Config struct {
 	// XMSSKeys are registered, and final, from genesis.
 	XMSSKeys []record.XMSSKey
 
+	// NewFounders shows the plan's validators as active from the first measured epoch, before which nothing is paid.
+	// A pool's accounts then begin with no gap. It is off since tests need validators with a past; turn it on where
+	// people see the pool's page (journal/decisions/income.md).
+	NewFounders bool
+
 	// OnListen, if set, is given the handler of all routes just before Serve accepts its first caller.
 	OnListen func(http.Handler)
 

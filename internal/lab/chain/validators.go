@@ -45,7 +45,9 @@ func (s *server) describeValidator(c *call, v duty.ValidatorIndex) object {
 		balance -= min(s.finesUntil(v, slot), balance)
 	}
 	activation, exit := s.activeEpochs(v, epoch)
-	activation = max(activation, firstEpoch) // nothing is owed or paid earlier, so a pool's accounts must begin there
+	if s.NewFounders {
+		activation = max(activation, firstEpoch)
+	}
 	validator := object{
 		"pubkey":                       s.keyIn(epoch, v),
 		"withdrawal_credentials":       a.credentials,

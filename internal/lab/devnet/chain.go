@@ -58,6 +58,7 @@ func Chain(ctx context.Context, dir, recordDir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	config.NewFounders = true
 	if s.DKG && len(config.Cluster.Validators()) < s.Plan.Validators {
 		return fmt.Errorf("the operators have yet to make their keys: run `devnet keys %s` first", dir)
 	}
