@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -117,6 +118,27 @@ func (s *leafScheme) prepare(e *Engine, t *task) {
 	}
 }
 
+// prepared has the signing roots of the preparations that have got a whole signature, each with its proposal's slot.
+// Those are signed again at the same leaf. Any other may move to a newer one: a liar may have led two members to a leaf
+// that the third lacks since its start.
+type prepared map[tossKey]duty.Slot
+
+func (p prepared) lacks(d duty.Duty, root duty.Root) bool {
+	_, has := p[tossKey{d.Validator, root}]
+	return d.Kind.Unhurried() && !has
+}
+
+func (p *prepared) note(d duty.Duty, root duty.Root) {
+	if !d.Kind.Unhurried() {
+		return
+	}
+	if *p == nil {
+		*p = prepared{}
+	}
+	maps.DeleteFunc(*p, func(_ tossKey, proposal duty.Slot) bool { return proposal < d.Slot })
+	(*p)[tossKey{d.Validator, root}] = d.ProposalSlot
+}
+
 // votedFor returns the message that an undecided task has last voted for, or nil.
 func (t *task) votedFor() duty.Message {
 	if t.id.Kind == duty.KindEnvelope && t.before != nil {
@@ -163,7 +185,7 @@ func (s *leafScheme) offer(e *Engine, t *task) {
 		if toss.offered != nil {
 			continue
 		}
-		toss.offered, toss.err = e.Guard.Leaves(v, d.Slot, d.Kind, xmss.Pad(s.root))
+		toss.offered, toss.err = e.Guard.Leaves(v, d.Slot, d.Kind, xmss.Pad(s.root), e.prepared.lacks(d, s.root))
 		for _, number := range toss.offered {
 			if share := e.ownCoinShare(v, s.root, toss.leaf(number)); share != nil {
 				shares = append(shares, wire.CoinShare{Validator: d.Validator, Leaf: number, Share: xmss.Value(share)})

@@ -105,6 +105,7 @@ func (s *leafScheme) collect(e *Engine, t *task, d duty.Duty, leaf *leafState, r
 		t.catch(set.validator.Izar.Seats[seat], set.validator)
 	}
 	set.leafSignature = (*izar.Signature)(signature.Bytes())
+	e.prepared.note(d, root)
 	t.mark(&set.combinedAt)
 	e.useSignature(t, set)
 }

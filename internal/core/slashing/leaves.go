@@ -42,7 +42,8 @@ const MostLeaves = 8
 
 // Leaves returns some leaves at which a validator may sign a message of some kind in slot s, the newest first.
 // For a message that has been signed, they begin at its leaf, so that to sign it again spends no other.
-func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss.Message) (free []uint32, _ error) {
+// With mayMove, newer leaves come before that one. It is for a message that has yet to get its whole signature.
+func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss.Message, mayMove bool) (free []uint32, _ error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	// Each message begins elsewhere in a wide lane, so a member that has missed many duties still offers what the others do.
@@ -53,6 +54,8 @@ func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss
 	for _, leaf := range timely {
 		if use, used := g.store.leaves.find(v.Izar, leaf); !used {
 			free = append(free, leaf)
+		} else if use.Message == m && mayMove {
+			free = append(free[:min(len(free), MostLeaves-1)], leaf)
 		} else if use.Message == m {
 			free = []uint32{leaf}
 		}

@@ -103,7 +103,7 @@ func (r *leafRig) sign(want error, request slashing.SignRequest) slashing.SignRe
 
 func (r *leafRig) offers(request slashing.SignRequest, want ...uint32) {
 	r.Helper()
-	got, _ := r.guard.Leaves(r.validator, request.Duty.Slot, request.Duty.Kind, xmss.Pad(r.chain.SigningRoot(request.Message)))
+	got, _ := r.guard.Leaves(r.validator, request.Duty.Slot, request.Duty.Kind, xmss.Pad(r.chain.SigningRoot(request.Message)), false)
 	if !slices.Equal(got, want) {
 		r.Fatalf("%+v may take the leaves %v, want %v", request.Duty, got, want)
 	}
@@ -245,7 +245,7 @@ func TestAWideLaneSignsOnceAtEachOfItsLeaves(t *testing.T) {
 	var used []uint32
 	for s := duty.Slot(80); s < 90; s++ {
 		request := propose(0, s, 1)
-		free, err := r.guard.Leaves(r.validator, s, duty.KindProposal, xmss.Pad(r.chain.SigningRoot(request.Message)))
+		free, err := r.guard.Leaves(r.validator, s, duty.KindProposal, xmss.Pad(r.chain.SigningRoot(request.Message)), false)
 		if len(free) != min(slashing.MostLeaves, 10-len(used)) {
 			t.Fatalf("after the leaves %v, these are offered: %v, %v", used, free, err)
 		}

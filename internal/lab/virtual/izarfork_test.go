@@ -147,3 +147,15 @@ func TestBlocksOfIzarsFirstEpochLandOnNodesThatIgnorePreparations(t *testing.T) 
 		t.Errorf("only %d of 8 blocks have landed under Izar", landed)
 	}
 }
+
+// In the first period's last epoch, two members and the liar take a leaf that the restarted member lacks.
+func TestPreparationsThatALiarHasSpoiltMoveToANewLeaf(t *testing.T) {
+	t.Parallel()
+	result := virtual.Run(t, virtual.Options{Scenario: `{validators: 4, slots: 36, slots_per_epoch: 4, gloas_epoch: 0, heze_epoch: 0,
+  izar_epoch: 0, proposal_share: 1, builder_share: 0.5, listed_builders: 1, spare_ceremonies: true,
+  events: [{at: 26, who: {ids: [4]}, do: lie, how: bad_partial}, {at: 21.5, for: 0.2, who: {ids: [1]}, do: kill}]}`}, nil)
+	if gloas := result.Report.Gloas; gloas.Preferences.LandedEligible < gloas.Preferences.Eligible ||
+		gloas.BuilderAuths.LandedEligible < gloas.BuilderAuths.Eligible {
+		t.Error(result.Summary())
+	}
+}
