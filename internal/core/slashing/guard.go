@@ -40,8 +40,20 @@ type Guard struct {
 // NewGuard returns a guard that allows nothing until OpenFrom is called.
 func NewGuard(store *Store, chain *duty.Chain) *Guard {
 	g := &Guard{store: store, chain: chain, limits: map[cluster.GenerationID]duty.Watermark{}}
+	g.lowestSources = map[cluster.GenerationID]LowestSource{}
 	g.Close()
 	return g
+}
+
+// Reserve takes the memory that so many validators will need, and changes nothing else.
+// A large operator would otherwise take it in the middle of its first duties, and set off a garbage collection.
+func (g *Guard) Reserve(validators int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lowestSources = withRoom(g.lowestSources, validators)
+	g.store.memory.Lock()
+	defer g.store.memory.Unlock()
+	g.store.table.reserve(validators)
 }
 
 // Close closes every slot, and forgets the latest epoch, the adopted plans, the lowest sources and all clearing.
@@ -51,7 +63,7 @@ func (g *Guard) Close() {
 	g.firstOpen = math.MaxUint64
 	g.latestEpoch = 0
 	g.adopted = map[cluster.GenerationID]Plan{}
-	g.lowestSources = map[cluster.GenerationID]LowestSource{}
+	clear(g.lowestSources)
 	halts := map[[32]byte]View{} // no start ends a halt
 	for pool, view := range g.views {
 		halts[pool] = View{Halted: view.Halted}

@@ -176,3 +176,17 @@ func TestAHaltOutlivesAStart(t *testing.T) {
 		t.Error("a vouch has cleared a halted key")
 	}
 }
+
+func TestReservingMemoryForgetsNothing(t *testing.T) {
+	g := newGuardRig(t)
+	if !g.WritePlan(g.validator, slashing.Plan{Slot: 53, Source: 4}) || g.Record(g.validator, 53, voteIn(53, 4)) != nil {
+		t.Fatal("the first attestation was refused")
+	}
+	g.Reserve(1000)
+	if err := g.Allows(g.validator, 53, voteIn(53, 4)); !errors.Is(err, slashing.ErrConflict) {
+		t.Errorf("a second attestation got %v", err)
+	}
+	if lowest, _ := g.LowestSource(g.validator); lowest.Source != 4 {
+		t.Errorf("the lowest source is %d, not 4", lowest.Source)
+	}
+}

@@ -19,6 +19,9 @@ const (
 // logHeap is the part of the heap that pools' logs take. It gets no room to double, since duties never use it.
 var logHeap atomic.Int64
 
+// onDuty says that the engine runs, and the garbage of the start is gone.
+var onDuty atomic.Bool
+
 // overloaded gives a heap of any size room to double. Collections otherwise take a third of a large operator's CPU.
 var overloaded atomic.Bool
 
@@ -64,11 +67,24 @@ func moveMemoryLimit() {
 	size := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	besidesHeap, live := size(0)-size(1)-size(2)-size(3), size(4)
 	inUse := max(0, live-logHeap.Load())
-	room := min(inUse, max(ampleHeap, inUse/8))
-	if overloaded.Load() {
-		room = inUse
-	}
-	debug.SetMemoryLimit(besidesHeap + live + max(room, leastRoom))
+	debug.SetMemoryLimit(besidesHeap + live + roomFor(inUse))
 	// A pointer, since smaller garbage may share its place with something that lives.
 	runtime.AddCleanup(new(*byte), func(struct{}) { moveMemoryLimit() }, struct{}{})
+}
+
+// roomFor returns how much garbage may gather beside a live heap.
+//
+// A large heap's room must hold a slot's garbage, which collectWhenQuiet then collects. Go begins to collect when under
+// a third of the room is left, and makes each goroutine pay for what it allocates from there on. With an eighth of
+// 1 GiB for room, that is some 75 ms for each MiB: one step of the loop then takes a second, and counts as a start.
+// Until the engine runs, nothing is in a hurry, and the start's garbage would fill any room.
+func roomFor(inUse int64) int64 {
+	share := inUse / 8
+	switch {
+	case overloaded.Load():
+		share = inUse
+	case onDuty.Load():
+		share = inUse / 2
+	}
+	return max(leastRoom, min(inUse, ampleHeap), share)
 }

@@ -43,3 +43,15 @@ func TestAnOverloadedOperatorsHeapGetsRoomToDouble(t *testing.T) {
 	}
 	runtime.KeepAlive(live)
 }
+
+func TestASlotsGarbageSetsOffNoCollectionOfALargeHeap(t *testing.T) {
+	const live, slotsGarbage = 1300 << 20, 380 << 20 // as measured with 500,000 seats
+	if room := roomFor(live); room > live/8 {
+		t.Errorf("a start has room for %d MiB of garbage", room>>20)
+	}
+	onDuty.Store(true)
+	defer onDuty.Store(false)
+	if room := roomFor(live); room/10*7 < slotsGarbage {
+		t.Errorf("a slot's garbage would set off a collection, with room for %d MiB", room>>20)
+	}
+}

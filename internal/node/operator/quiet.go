@@ -32,6 +32,9 @@ func (o *operator) collectWhenQuiet(ctx context.Context) {
 		large := live > 2*ampleHeap
 		needsRoom := large && slotsLeft > 0
 		changed := overloaded.Swap(needsRoom) != needsRoom
+		if large && o.Chain() != nil && !onDuty.Swap(true) {
+			changed = true
+		}
 		if changed || large && withGarbage > live+ampleHeap/4 {
 			runtime.GC() // which also moves the memory limit
 		}
