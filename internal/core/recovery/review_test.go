@@ -11,8 +11,9 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-func TestALargeOperatorPlansThePresentSlotFirstAndTheRestInParts(t *testing.T) {
-	const count = 20_000
+// newLargeOperator returns an operator with so many validators, and a duty in slot 65 for each.
+func newLargeOperator(t *testing.T, count int) (*operator, []duty.Duty) {
+	t.Helper()
 	o := newOperator(t, 59, midSlot)
 	validators := slices.Repeat([]cluster.Validator{*o.cluster.Validators()[0]}, count)
 	duties := make([]duty.Duty, count)
@@ -22,11 +23,37 @@ func TestALargeOperatorPlansThePresentSlotFirstAndTheRestInParts(t *testing.T) {
 		validators[i].PublicKey[2] = byte(i >> 8)
 		duties[i] = duty.Duty{Kind: duty.KindAttestation, Slot: 65, Validator: validators[i].Index}
 	}
-	duties[count-1].Slot = 60
 	var err error
 	o.cluster, err = cluster.New(o.cluster.Network, o.cluster.Operators(), validators)
 	expect(t, "the error", err, nil)
 	o.start(o.disk)
+	return o, duties
+}
+
+func TestAReviewLeavesTheLoopToManyAttestersUntilTheyAreDue(t *testing.T) {
+	const count, attesting = 60_000, 40_000
+	o, duties := newLargeOperator(t, count)
+	for i := range attesting {
+		duties[i].Slot = 60
+	}
+	lastIsPlanned := func() bool {
+		_, planned := o.Guard.Plan(o.validator(count-1), 6)
+		return planned
+	}
+	o.chain.Deadline = 4 * time.Second
+	o.runTo(60, 3*time.Second)
+	o.do(func() { o.HearAttesters(6, duties) })
+	o.do(func() { o.HearSource(o.vote(60, 5)) })
+	o.run(900 * time.Millisecond)
+	expect(t, "a plan in the last part, before the deadline", lastIsPlanned(), false)
+	o.run(600 * time.Millisecond)
+	expect(t, "a plan in the last part, soon after it", lastIsPlanned(), true)
+}
+
+func TestALargeOperatorPlansThePresentSlotFirstAndTheRestInParts(t *testing.T) {
+	const count = 20_000
+	o, duties := newLargeOperator(t, count)
+	duties[count-1].Slot = 60
 	planned := func(index duty.ValidatorIndex) bool {
 		_, planned := o.Guard.Plan(o.validator(index), 6)
 		return planned
