@@ -87,6 +87,9 @@ func (c *collector) add(set *partialSet, from cluster.OperatorID, partial tbls.P
 		return false
 	}
 	set.senders = set.senders.with(x - 1)
+	if set.partials == nil {
+		set.partials = make([]tbls.Partial, 0, len(c.committee.Members))
+	}
 	set.partials = append(set.partials, tbls.Partial{X: x, Point: partial})
 	if len(set.partials) == len(c.committee.Members) {
 		if signature, ok := tbls.Reconcile(set.partials, c.committee.Threshold()); ok {
@@ -103,15 +106,14 @@ func (c *collector) combine(set *partialSet) {
 	if set.signature != nil || set.combining || len(set.partials) < c.committee.Threshold() {
 		return
 	}
-	job := Combine{Duty: set.duty, Message: set.message, Validator: set.validator, Again: set.tried}
+	isSuspect := func(partial tbls.Partial) bool { return c.suspects(set.validator.Operators[partial.X-1]) }
+	trusted := 0
 	for _, partial := range set.partials {
-		if c.suspects(set.validator.Operators[partial.X-1]) {
-			job.Suspect = append(job.Suspect, partial)
-		} else {
-			job.Trusted = append(job.Trusted, partial)
+		if !isSuspect(partial) {
+			trusted++
 		}
 	}
-	if wait := c.worthWaiting(set, len(job.Trusted)); wait > 0 {
+	if wait := c.worthWaiting(set, trusted); wait > 0 {
 		if set.waitUntil.IsZero() {
 			set.waitUntil = c.now.Wall.Add(wait)
 			c.waiting = append(c.waiting, set)
@@ -127,6 +129,15 @@ func (c *collector) combine(set *partialSet) {
 		}
 	}
 	set.combining = true
+	job := Combine{Duty: set.duty, Message: set.message, Validator: set.validator, Again: set.tried}
+	job.Trusted = slices.Grow(job.Trusted, trusted)
+	for _, partial := range set.partials {
+		if isSuspect(partial) {
+			job.Suspect = append(job.Suspect, partial)
+		} else {
+			job.Trusted = append(job.Trusted, partial)
+		}
+	}
 	job.Root = c.chain.SigningRoot(set.message)
 	set.goBy(job.Root)
 	job.Alone = c.isAlone()

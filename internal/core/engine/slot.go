@@ -27,6 +27,7 @@ type slot struct {
 	// A milestone is a moment at which a duty opens or is due.
 	lastMilestone time.Time // when the last one was dealt with. Unlike the clock, this never goes back
 	nextMilestone time.Time
+	sweptAt       time.Time // when the alarm last had every task advanced
 
 	signs   gathering
 	submits gathering
@@ -62,13 +63,26 @@ func (e *Engine) keepTime() {
 	if e.slot == nil || number > e.slot.number {
 		e.beginSlot(number)
 	}
-	if !e.reached(e.alarm) {
+	if !e.reached(e.nextSweep()) {
 		return
 	}
 	// Whatever still waits for a moment sets the alarm again.
 	e.alarm = e.slot.nextMilestone
+	e.slot.sweptAt = e.now.Wall
 	e.waitForBlock()
 	e.advanceAll()
+}
+
+// nextSweep returns when the alarm has every task advanced. With thousands of tasks, one of them is always due, and a
+// sweep takes so long that no time would be left for frames. So a slot with many tasks rests between its sweeps.
+func (e *Engine) nextSweep() time.Time {
+	const manyTasks, restPerTask = 256, 20 * time.Microsecond
+	s := e.slot
+	if len(s.tasks) <= manyTasks {
+		return e.alarm
+	}
+	rested := s.sweptAt.Add(min(time.Duration(len(s.tasks))*restPerTask, 2*e.Chain.Span(duty.Grace)))
+	return later(e.alarm, earlier(rested, s.nextMilestone))
 }
 
 func (e *Engine) beginSlot(number duty.Slot) {

@@ -7,7 +7,11 @@ import (
 )
 
 // merkle is the root of an SSZ container of two 32-byte fields.
-func merkle(left, right Root) Root { return sha256.Sum256(append(left[:], right[:]...)) }
+func merkle(left, right Root) Root {
+	var both [2 * len(Root{})]byte
+	copy(both[copy(both[:], left[:]):], right[:])
+	return sha256.Sum256(both[:])
+}
 
 // leaf is the root of a number.
 func leaf[T ~uint64](n T) (root Root) {

@@ -162,7 +162,7 @@ func (d *Driver) perform(action engine.Action) {
 	case engine.ParseBody:
 		d.blockBodies.push(a)
 	case engine.Submit:
-		d.combines.drop(func(job engine.Combine) bool { return job.Duty == a.Duty }) // the last partial came after all
+		d.takeBackCombine(a.Duty)
 		if a.Duty.Kind == duty.KindBuilderAuth {
 			d.auths.add(a.Signed)
 		} else {

@@ -66,7 +66,14 @@ func (q *queue[T]) drop(needless func(T) bool) {
 	}
 }
 
-// backlog counts the items that no worker has begun. It may be called anywhere.
+// size counts the items that no worker has begun.
+func (q *queue[T]) size() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.waiting()
+}
+
+// backlog is size without the items that must yield. It may be called anywhere.
 func (q *queue[T]) backlog() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -74,10 +81,14 @@ func (q *queue[T]) backlog() int {
 }
 
 // ready counts the items that a worker may take now. The caller holds the lock.
-func (q *queue[T]) ready() (count int) {
+func (q *queue[T]) ready() int {
 	if q.yields != nil && q.yields() {
 		return len(q.lanes[forBlock])
 	}
+	return q.waiting()
+}
+
+func (q *queue[T]) waiting() (count int) {
 	for _, lane := range q.lanes {
 		count += len(lane)
 	}

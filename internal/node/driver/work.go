@@ -29,6 +29,8 @@ type queues struct {
 	submits       outbox[duty.Signed]
 	auths         outbox[duty.Signed] // apart, since a builder may be slow, and no duty waits for it
 	subscriptions outbox[duty.Duty]
+
+	finished map[duty.Duty]bool // each has its signature, and may still have a job in combines
 }
 
 // write is work that needs an fsync of the slashing store: signatures, or plans to save.
@@ -53,6 +55,7 @@ func (d *Driver) makeQueues() {
 		submits:       outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.submit},
 		auths:         outbox[duty.Signed]{driver: d, due: d.lastDue, send: d.cfg.Beacon.Submit},
 		subscriptions: outbox[duty.Duty]{driver: d, due: d.firstVotesDue, send: d.cfg.Beacon.Subscribe},
+		finished:      map[duty.Duty]bool{},
 	}
 	d.combines.yields = func() bool { return d.writes.backlog() >= signingBacklog }
 }
@@ -98,6 +101,16 @@ func (d *Driver) combine(combiner Combiner, jobs []engine.Combine) (done func())
 	now := d.platform.Wall()
 	overdue := func(job engine.Combine) bool { return !now.Before(d.chain.DueAt(job.Duty)) }
 	return stepAll(d, combiner.Run(slices.DeleteFunc(jobs, overdue)))
+}
+
+// takeBackCombine spares a duty its pairing, if the last partial came after all.
+// A long queue is searched once for many duties, or the searches would take a large operator's loop most of a second.
+func (d *Driver) takeBackCombine(finished duty.Duty) {
+	d.finished[finished] = true
+	if len(d.finished)*combineBatch >= d.combines.size() {
+		d.combines.drop(func(job engine.Combine) bool { return d.finished[job.Duty] })
+		clear(d.finished)
+	}
 }
 
 func (d *Driver) parseBody(jobs []engine.ParseBody) (done func()) {
