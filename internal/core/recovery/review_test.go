@@ -26,6 +26,7 @@ func newLargeOperator(t *testing.T, count int) (*operator, []duty.Duty) {
 	var err error
 	o.cluster, err = cluster.New(o.cluster.Network, o.cluster.Operators(), validators)
 	expect(t, "the error", err, nil)
+	o.chain = &duty.Chain{Genesis: o.chain.Genesis, SlotLength: 12 * time.Second, SlotsPerEpoch: 10, Deadline: 4 * time.Second}
 	o.start(o.disk)
 	return o, duties
 }
@@ -40,7 +41,6 @@ func TestAReviewLeavesTheLoopToManyAttestersUntilTheyAreDue(t *testing.T) {
 		_, planned := o.Guard.Plan(o.validator(count-1), 6)
 		return planned
 	}
-	o.chain.Deadline = 4 * time.Second
 	o.runTo(60, 3*time.Second)
 	o.do(func() { o.HearAttesters(6, duties) })
 	o.do(func() { o.HearSource(o.vote(60, 5)) })
