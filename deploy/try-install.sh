@@ -21,8 +21,8 @@ try() {
   echo "{\"Version\": \"$1\"}" >"$versions/$1.info"
   git show HEAD:go.mod >"$versions/$1.mod"
   git archive --prefix="$module@$1/" --output="$versions/$1.zip" HEAD . ':!contracts/twin' # which is another module
-  (cd "$work" && env -u CGO_CFLAGS GOPROXY="$proxies" GONOSUMDB='*' GOFLAGS='-modcacherw -trimpath' \
-    GOMODCACHE="$work/modules" GOBIN="$work/bin" go install "$module/cmd/splitkey@latest" "$module/cmd/splitkey-pool@latest")
+  (cd "$work" && CGO_CFLAGS='-O2 -D__BLST_PORTABLE__' GOPROXY="$proxies" GONOSUMDB='*' GOFLAGS='-modcacherw -trimpath' \
+    GOMODCACHE="$work/modules" GOBIN="$work/bin" go install "$module/cmd/...@latest")
   for command in "version" "pool version"; do
     "$work/bin/splitkey" $command | grep -F "splitkey $2," || { echo "FAIL: at $1, $command does not say $2" >&2; exit 1; }
   done
