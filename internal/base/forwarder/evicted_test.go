@@ -34,7 +34,7 @@ func TestALineThatHasEndedWaitsForNoBudget(t *testing.T) {
 
 		var stacks bytes.Buffer
 		must(0, pprof.Lookup("goroutine").WriteTo(&stacks, 2))
-		served := strings.Count(stacks.String(), "relay.(*Node).Serve(")
+		served := strings.Count(stacks.String(), "forwarder.(*Node).Serve(")
 		grown := (heapAndStacks() - before) >> 20
 		if served > 128 {
 			w.Errorf("after %d calls with one key, all closed, the forwarder still serves %d lines and has grown by %d MiB",

@@ -74,9 +74,9 @@ func TestACommitteeBehindNATLosesNoDutyWithItsRelays(t *testing.T) {
 		n.ExpectAllLanded(0, 24)
 
 		if said := n.Operator(1).Status().ConcernLines(); !strings.Contains(fmt.Sprint(said), "it has 1 forwarder") {
-			n.T.Errorf("no warning of the last relay: %q", said)
+			n.T.Errorf("no warning of the last forwarder: %q", said)
 		}
-		const why = "no answer; by relay: it has a line to none of our forwarders"
+		const why = "no answer; by forwarder: it has a line to none of our forwarders"
 		if dead := peerOf(n, 1, 4).String(); !strings.Contains(dead, why) {
 			n.T.Errorf("the status does not say why the link is down: %s", dead)
 		}
