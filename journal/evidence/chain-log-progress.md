@@ -167,7 +167,7 @@ A later sweep covered 10,000 seeds from 3,100,001, **in three parts, on three co
 In 3,102,424, `pool resume` named a member whose clock was five epochs slow, and left it without the certificate. That member rightly read no block from its future, so [the judge was wrong](changed-tests.md#the-judge-of-pool-resume-after-seed-3102424).
 The seed passes with the new judge, and fails once its clause on clocks is taken out. The sweep's first 300 histories of imports passed with that judge too. That seed's history differs a little from run to run.
 
-**Bugs found.** All are fixed. The first four have tests in `pool/coordinator/othermoves_test.go`, which fail without their fixes. Seeds are as first seen: the draws have changed since.
+**Bugs found.** All are fixed. The first four have tests in `pool/coordinator/moves_test.go`, which fail without their fixes. Seeds are as first seen: the draws have changed since.
 
 | Seed | Bug |
 |---|---|

@@ -8,7 +8,7 @@ None makes a pool's own members sign what is slashable, and none loses a key or 
 
 ## Findings, worst first
 
-Each has a test in `internal/pool/coordinator/meanwhile_test.go` that fails without its fix. Those run in virtual time, with real key managers and log keepers, and no engine.
+Each has a test in `internal/pool/coordinator/concurrent_test.go` that fails without its fix. Those run in virtual time, with real key managers and log keepers, and no engine.
 So they show the wrong answer, and not the slashing that would follow.
 
 | | What happened | Now |

@@ -5,7 +5,7 @@
 **Result:** Four reviews found some fifty faults, none in the cryptography. The worst let a pool that was restored from a backup give one imported key to two committees, and one way to do that remained until the pool's log.
 
 A reviewer who had written none of it attacked the DKG in these roles: up to f members, the pool, another pool, a thief of the pool key or of the guardian, and a stranger. Each finding came with a test
-that failed; they are now `internal/pool/coordinator/attack_test.go`, `internal/keys/dkg/rushing_test.go` and `internal/base/p2p/stranger_test.go`. The reviewer found no way to a slashable pair or to
+that failed; they are now `internal/pool/coordinator/byzantine_test.go`, `internal/keys/dkg/rushing_test.go` and `internal/base/p2p/stranger_test.go`. The reviewer found no way to a slashable pair or to
 a threshold of shares. There were many ways to make a validator useless. We had thought hard about secrets, and too little about the pool key as an attacker's tool.
 
 The *registry* is the pool's own list of its operators and validators, and an *old registry* is one restored from a backup. A *ticket* names one planned validator, and is the same in every session that tries to make it.

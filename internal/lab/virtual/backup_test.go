@@ -1,6 +1,7 @@
 package virtual_test
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -85,4 +87,86 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+func TestAnOperatorFromAnOldDiskLeavesALaterBackupAlone(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{slots_per_epoch: 4, slots: 32}", Allow: []audit.Rule{audit.Liveness}}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		o := n.Operator(4)
+		password := passwordOf(o)
+		old, later := filepath.Join(n.T.TempDir(), "old"), filepath.Join(n.T.TempDir(), "later")
+		n.RunTo(2)
+		must(operator.BackUp(o.Dir, old, password))
+		must(operator.BackUp(o.Dir, later, password))
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return p.Refresh(ctx, n.Pool.Keys()[:2])
+		})
+		n.RunTo(20)
+		must(operator.BackUp(o.Dir, later, password))
+		kept := must(os.ReadFile(later))
+		expectRefusal := func(when string) {
+			_, err := operator.BackUp(o.Dir, later, password)
+			if err == nil || !bytes.Equal(kept, must(os.ReadFile(later))) {
+				n.T.Errorf("%s, the later backup was replaced: %v", when, err)
+			}
+		}
+
+		o.Kill()
+		restoreVault(n, o, old)
+		expectRefusal("before the start")
+		o.Start()
+		n.RunTo(24)
+		expectRefusal("once it had the certificates and the limits again")
+		if other := must(operator.BackUp(o.Dir, old, password)); other.Lacking != 2 {
+			n.T.Errorf("a new backup is said to lack %d shares, not 2", other.Lacking)
+		}
+	})
+}
+
+// The set-up is in secondimport_test.go.
+
+// `splitkey slashing export` lists these keys.
+func TestAVaultFromBeforeAnImportExpectsItsKey(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, oneImport(), func(n *virtual.Network) {
+		n.RunTo(0.7)
+		secret := keyOnTheChain(n)
+		o := n.Operator(1)
+		older := o.Shares()
+		n.Pool.Do(importWith(secret, duty.Watermark{}))
+		if keys, err := operator.ExpectedKeys(o.Dir, older); err != nil || !slices.Contains(keys, secret.PublicKey()) {
+			n.T.Errorf("got %v, %v", keys, err)
+		}
+	})
+}
+
+// The members see a vote in the epoch of their restore. It is their own.
+func TestAKeySignsAgainAfterARestoreToTheTimeOfItsCheck(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, oneImport(), func(n *virtual.Network) {
+		n.RunTo(0.7)
+		n.Pool.Do(importWith(keyOnTheChain(n), duty.Watermark{}))
+		var backups []virtual.Backup
+		for _, o := range n.Operators() {
+			backups = append(backups, o.BackUp())
+		}
+		n.RunTo(31.7)
+		restoredIn := n.Epoch()
+		if votes := votesOfTheImport(n); len(votes) == 0 || votes[len(votes)-1].Target.Epoch != restoredIn {
+			n.T.Fatalf("the committee has no vote in epoch %d", restoredIn)
+		}
+		for i, o := range n.Operators() {
+			o.Kill()
+			o.RestoreAll(backups[i])
+		}
+		for _, o := range n.Operators() {
+			o.Start()
+		}
+
+		n.RunTo(56)
+		if votes := votesOfTheImport(n); votes[len(votes)-1].Target.Epoch == restoredIn {
+			n.T.Errorf("the key signs no more: %+v", n.Operator(1).Shares().Count())
+		}
+	})
 }

@@ -12,9 +12,11 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 // shortSlots is two epochs in which every slot has attestations.
@@ -159,5 +161,61 @@ func TestAnOnlyNodeBehindACacheThatPassesAnswersThroughIsUsed(t *testing.T) {
 		}
 		n.ExpectAllLanded(0, 16)
 		expectConcern(n, n.Operator(1).Status().Warnings, "node_clock_unread", n.Operator(1).Nodes[0])
+	})
+}
+
+// Every clock is right, and no process stops. Two members' nodes are busy for 2.4 s as an epoch begins, and answer the
+// requests of that time with the Date header from before, as eth/beacon/README.md says that Lodestar does.
+func TestOneStaleDateHeaderCostsNoEpoch(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M10", `duties of slots \d+ to \d+ landed, want all`)
+	const scenario = `
+validators: 32
+proposal_share: 0
+block_ms: [1000, 3000]`
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		edge := n.Chain.Start(n.Slot(32))
+		from, to := edge.Add(-2200*time.Millisecond), edge.Add(200*time.Millisecond)
+		busy := virtual.On("/", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if now := time.Now(); now.After(from) && now.Before(to) {
+				time.Sleep(to.Sub(now))
+				w.Header().Set("Date", from.UTC().Format(http.TimeFormat))
+			}
+			next.ServeHTTP(w, r)
+		})
+		for _, o := range n.Operators(1, 2) {
+			o.Nodes[0].Use(busy)
+		}
+		n.ExpectAllLanded(33, 64)
+	})
+}
+
+// A clock is ten minutes ahead for four seconds. The member soon does every duty again.
+func TestAClockThatWasAheadLeavesNoMissOfASlotToCome(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "{validators: 32, proposal_share: 0, slots: 24}"}, func(n *virtual.Network) {
+		o := n.Operator(1)
+		n.RunTo(2.75)
+		o.SetClock(10 * time.Minute)
+		n.RunFor(4 * time.Second)
+		o.SetClock(0)
+		n.RunTo(6)
+		n.Operator(4).Kill() // from here on, every duty needs operator 1
+		n.ExpectAllLanded(0, 20)
+
+		missed := 0
+		for _, d := range must(o.Monitor().Duties(n.T.Context(), "", "")) {
+			if d.Outcome == tracker.Missed && d.Slot >= n.Slot(6) {
+				missed++
+			}
+		}
+		if missed > 0 {
+			n.T.Errorf("operator 1 lists %d duties as missed, which it has signed or which are still to come", missed)
+		}
+		for _, c := range o.Status().Warnings {
+			if c.Name == "duty_missed" {
+				n.T.Errorf("in slot %d the status says: %s", n.Slot(20), c.Text)
+			}
+		}
 	})
 }

@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // In the tests of this file the chain does not finalise, so only rule 5's reports or a vouch can free a member.
@@ -162,5 +166,92 @@ func TestAMemberThatStartsAfterASlotsDeadlineAdoptsBeforeTheNextSlot(t *testing.
 		if log := emptied.Log(); !strings.Contains(log, "caught up") {
 			n.T.Errorf("it has not caught up:\n%s", log)
 		}
+	})
+}
+
+// reportTap keeps the plans that an operator last reported to operator 4.
+type reportTap struct {
+	p2p.Links
+	mu    sync.Mutex
+	plans []wire.ValidatorPlan
+}
+
+func (l *reportTap) Send(to p2p.ID, encoded []byte) {
+	frame, _, _ := wire.Decode(encoded)
+	if reports, ok := frame.(*wire.Reports); ok && to == 4 {
+		l.mu.Lock()
+		l.plans = nil
+		for _, r := range reports.Reports {
+			l.plans = append(l.plans, wire.ValidatorPlan{Subject: r.Subject, Plan: r.Plan})
+		}
+		l.mu.Unlock()
+	}
+	l.Links.Send(to, encoded)
+}
+
+// Without finality, operator 1's node names too high a source for one epoch. No other member follows that plan.
+// Operator 4 asks operator 1 to confirm it, and falls silent. From the next epoch on only operator 4 is faulty.
+func TestOneRequestForAConfirmationLocksNoCommitteeOut(t *testing.T) {
+	t.Parallel()
+	taps := map[uint32]*reportTap{1: {}, 4: {}}
+	tapLinks := func(n *virtual.Network) {
+		for id, tap := range taps {
+			n.Operator(id).Seams = func(seams *operator.Seams) {
+				open := seams.Links
+				seams.Links = func(config p2p.Config, handler p2p.Handler) (_ p2p.Links, err error) {
+					tap.Links, err = open(config, handler)
+					return tap, err
+				}
+			}
+		}
+	}
+	virtual.Run(t, virtual.Options{Scenario: noFinality, Before: tapLinks}, func(n *virtual.Network) {
+		n.RunTo(63.9)
+		end := nameHighestSource(n, 1)
+
+		n.RunTo(70.5)
+		taps[4].Send(1, wire.Encode(time.Now(), &wire.ReportRequest{}))
+		n.RunFor(time.Second)
+		taps[1].mu.Lock()
+		request := &wire.ConfirmationRequest{Plans: taps[1].plans}
+		taps[1].mu.Unlock()
+		taps[4].Send(1, wire.Encode(time.Now(), request))
+		n.RunFor(time.Second)
+		n.Operator(4).Kill()
+
+		n.RunTo(96)
+		end()
+		n.ExpectAllLanded(98, 160)
+	})
+}
+
+// Without finality, one member is dead and another is away over an epoch's edge. The dead one's return would not help.
+func TestTheStatusSaysWhatEndsAFenceBesideADeadMember(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: noFinality}, func(n *virtual.Network) {
+		n.RunTo(60)
+		n.Operator(4).Kill()
+		n.RunTo(63.9)
+		n.Operator(1).Restart(30 * time.Second)
+		n.RunTo(100)
+		overview, err := n.Operator(1).Monitor().Overview(n.T.Context())
+		if err != nil {
+			n.T.Fatal(err)
+		}
+		var fix string
+		for _, problem := range overview.Problems {
+			if strings.Contains(problem.Text, "for an epoch plan") {
+				fix = problem.Fix
+			}
+		}
+		for _, want := range []string{"operator-4", "comes back with no plan either", "only finality or a vouch helps"} {
+			if !strings.Contains(fix, want) {
+				n.T.Errorf("want %q, got %q", want, fix)
+			}
+		}
+		if err := vouch(n, 1); err != nil {
+			n.T.Fatal(err)
+		}
+		n.ExpectAllLanded(102, 130)
 	})
 }

@@ -1,16 +1,22 @@
 package virtual_test
 
 import (
+	"encoding/json"
+	"flag"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 // requestTimes is when each operator has asked its node for attestation data, into the slot.
@@ -128,4 +134,116 @@ func TestASpareOnABadChainDoesNotOutvoteANodeThatRejectsIt(t *testing.T) {
 	if result.Report.WrongTargets != 0 || result.Report.Landed == 0 {
 		t.Error(result.Summary())
 	}
+}
+
+var mainnetSeeds = flag.Int("mainnet-seeds", 1, "compare our heads with a plain client's on this many seeds")
+
+// smallMainnet has the blocks, the nodes and the network of scenarios/mainnet.yaml.
+// It has fewer validators and more slots, because a slot's committees mostly fare alike.
+const smallMainnet = `
+seed: %d
+validators: 24
+operators: 16
+committee_sizes: {4: 5, 7: 1}
+slots: 128
+slots_per_epoch: 4
+proposal_share: 0
+block_ms: [1000, 3700]
+first_block_ms: [3000, 4400]
+import_spread_ms: 600
+empty_share: 0.05
+dialects: [caching, zero, caching, distance]
+network:
+  rtt_ms: [[10, 90, 200], [90, 10, 160], [200, 160, 10]]
+  jitter_ms: 5
+events:
+  - {at: 0, who: {count: 1}, do: kill}`
+
+func TestACommitteeNamesMoreRightHeadsThanAPlainClient(t *testing.T) {
+	var mu sync.Mutex
+	var sum record.Report
+	t.Run("seed", func(t *testing.T) {
+		for seed := 1; seed <= *mainnetSeeds; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				report := virtual.Run(t, virtual.Options{Scenario: fmt.Sprintf(smallMainnet, seed)}, nil).Report
+				latency, _ := json.Marshal(report.Latency)
+				t.Logf("%s; latency %s", describeHeads(report), latency)
+				mu.Lock()
+				defer mu.Unlock()
+				sum.Eligible += report.Eligible
+				sum.LandedEligible += report.LandedEligible
+				sum.RightHead += report.RightHead
+				sum.PlainRightHead += report.PlainRightHead
+			})
+		}
+	})
+	t.Log("in all:", describeHeads(sum))
+	if float64(sum.RightHead) < sum.PlainRightHead || 1000*sum.LandedEligible < 999*sum.Eligible {
+		t.Error("want 99.9% of the eligible duties landed, and at least a plain client's right heads")
+	}
+}
+
+func describeHeads(r record.Report) string {
+	return fmt.Sprintf("%d of %d eligible duties landed; %d right heads, %.4f times a plain client's %.1f",
+		r.LandedEligible, r.Eligible, r.RightHead, float64(r.RightHead)/r.PlainRightHead, r.PlainRightHead)
+}
+
+func countRequests(path string, requests *atomic.Int32) virtual.Middleware {
+	return virtual.On(path, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		requests.Add(1)
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Each slot has one attester. In the second epoch, the first block and one other come too late for the votes.
+// The votes then name the block before, which in an epoch's first slot is the wrong target too.
+func TestAnOperatorCountsItsRightVotesAsTheChainLaterShows(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: `
+validators: 32
+slots: 48
+proposal_share: 0
+events:
+  - {at: 32, for: 1, who: {ids: [1, 2, 3, 4]}, do: late_block, lag_ms: 7000}
+  - {at: 36, for: 1, who: {ids: [1, 2, 3, 4]}, do: late_block, lag_ms: 7000}`}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		o := n.Operator(1)
+		var headers, data atomic.Int32
+		o.Nodes[0].Use(countRequests("/headers/", &headers))
+		o.Nodes[0].Use(countRequests("attestation_data", &data))
+		n.RunTo(47.95)
+
+		votes := o.Status().OnChain.Votes
+		want := tracker.Votes{Judged: votes.Judged, RightHead: votes.Judged - 2, RightTarget: votes.Judged - 1}
+		if votes != want || votes.Judged < 42 {
+			n.T.Errorf("the votes are %+v, want %+v with at least 42 judged", votes, want)
+		}
+		if headers.Load() > 48 || data.Load() > 48 {
+			n.T.Errorf("48 slots took %d requests for headers, and %d for data", headers.Load(), data.Load())
+		}
+	})
+}
+
+func TestAProposalThatTheChainLacksIsCounted(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: `
+slots: 20
+proposal_share: 1
+own_blocks: true
+events:
+  - {at: 4.9, for: 3, who: {ids: [3, 4]}, do: partition}`}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(19.95)
+		o := n.Operator(1)
+		if got := o.Status().OnChain.Proposals; got.Missed != 3 || got.Included < 11 {
+			n.T.Errorf("three proposals were missed, and the status has %+v", got)
+		}
+		if !strings.Contains(o.Metrics(), `splitkey_proposals_total{outcome="missed"} 3`) {
+			n.T.Error("the metrics do not count them")
+		}
+		if !strings.Contains(o.Log(), "the chain has no block") {
+			n.T.Error("the log does not tell of them")
+		}
+	})
 }
