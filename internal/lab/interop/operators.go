@@ -215,7 +215,7 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 }
 
 func (o *operators) finish(ctx context.Context, e *evidence) []finding {
-	served := o.judgeService(ctx, e)
+	served := append(o.judgeService(ctx, e), o.judgeAccounts(ctx)...)
 	back, spoken := o.allSign(ctx), o.judgeDialects(ctx)
 	o.site.say("Exchanging signing histories with Prysm's client")
 	return append(served,
