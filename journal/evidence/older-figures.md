@@ -1,8 +1,163 @@
 # Figures of earlier commits
 
-**2027-01-08 · commits 21a2ca4 to d7ab373b · superseded by [docs/performance.md](../../docs/performance.md)**
+**2027-01-08 · commits 21a2ca4 to 83368aaf · superseded by [docs/performance.md](../../docs/performance.md)**
 
-These sections stood in that page until `4037640c`. "Now" and "present" mean the commit that a section names.
+These sections stood in that page until `4037640c`, and the first until `83368aaf`. "Now" and "present" mean the commit that a section names.
+
+## The page at 83368aaf
+
+### Storm at full size
+
+`752797d7` and the last release, `943b0e31`, took turns on 32 cores with no IFMA. Each cell has the runs of seeds 9301, 9302 and 9303.
+
+| | `752797d7` | `943b0e31` | Target |
+|---|---|---|---|
+| stressed p99, ms | 715, 613, 580 | 1,024, 1,854, 664 | 520: **missed** |
+| p50, ms | 371, 367, 362 | 433, 444, 417 | 220: **missed** |
+| CPU a duty, ms | 21.3, 19.7, 19.8 | 40.1, 39.2, 36.9 | 6: **missed** |
+| possible duties missed | 140, 26, 83 | 133, 20, 64 | no more: **missed** |
+| all duties landed, of 40,032 | 39,227, 39,353, 39,333 | 39,106, 39,215, 39,223 | |
+| CPU of the whole run, s | 2,130, 1,996, 2,000 | 3,176, 2,928, 2,840 | |
+| set-up, s | 29, 27, 25 | 35, 30, 29 | |
+| largest honest operator, MiB | 99, 99, 97 | 94, 93, 94 | |
+| busiest operator, MiB | 162, 164, 158 | 127, 125, 116 | |
+| time that the cores waited for their host, s | 101, 45, 14 | 187, 345, 17 | |
+
+The host held up the release's first two runs most, so only the third pair compares the p99 fairly. Every run landed each eligible duty, on the right head.
+All 600 operators work in the same instant, so about 150 ms of the p50 is the queue for the machine's cores.
+
+One run of `efd3a75b` had keys from a DKG and recorded its partials, on 32 cores with IFMA and seed 9320. Its keys took 162 s. It landed every possible duty, with a stressed p50 and p99 of 314 and 566 ms, at 24.7 ms of CPU a duty.
+
+### Calm at an eighth
+
+75 operators and 5,000 validators ran for 5 slots on five cores of a busy machine. `ced5e258` and `943b0e31` ran side by side on seeds 171801 to 171803.
+Each figure is the median, with the worst in brackets. On a quieter machine, `943b0e31` took two thirds of this CPU.
+
+| | `ced5e258` | `943b0e31` | Target |
+|---|---|---|---|
+| CPU a duty, ms | 8.1 (8.9) | 18.3 (19.7) | 2: **missed** |
+| the same with every duty on, in one run of 6 slots | 17.9 | | 5: **missed** |
+| an operator's CPU in the last 10 s of a slot, ms | 2.2 (2.2) | 17.2 (19.6) | 0.5: **missed** |
+| an operator's CPU before the first slot, ms | 311 (342) | 270 (272) | |
+| the median worker's peak, with 74 links, MiB | 36.5 (36.6) | 35.2 (35.2) | 35: **missed** |
+
+Of that memory, 13 MiB is the worker's own, and the rest is the program's file. Its keeper has 2.5 MiB of its own, and maps the same file. **A start takes 256 MiB more for a moment**, since Argon2id fills that to open the vault. The devnet's vaults have random passwords and skip that cost.
+
+### Large blocks
+
+Each row is one run on seed 8801, with `scenarios/home.yaml` cut to 16 slots and 160 validators. Two networks shared three busy cores, so the figures are rough. Every block landed.
+
+| Blocks, after a build of 1,100 ms | p50, ms | Slowest, ms |
+|---|---|---|
+| 21 blobs, 20 Mbit/s | 1,903 | 2,991 |
+| the same under Gloas | 1,873 | 2,243 |
+| 6 blobs, 50 Mbit/s, 21 operators, no loss or fault | 1,758 | 2,712 |
+
+### The budgets
+
+Two tests count an operator's work in virtual time, and fail when it grows. They print each count, and a failure says how to change its budget.
+
+    go test ./internal/lab/virtual -run TheBudgetOf -v
+
+| Test | Counts |
+|---|---|
+| `TestTheBudgetOfADuty` | the requests to nodes, frames, datagrams, fsyncs and allocations of an attestation |
+| `TestTheBudgetOfAnIdleOperator` | the same for an operator and a slot, and its wakings |
+
+An idle operator wakes for the slot's start, the block, the deadline, and one request about each pool's log. It also looks at its clock often in the last 8 s of an epoch.
+Linux tells it when the clock is set. Where the system cannot, it looks four times a second, which costs some 5 ms a slot.
+
+### Overload
+
+An overloaded operator does its blocks first, then its partials, then the signatures that no other collector will make.
+The garbage collector takes a third of a large operator's CPU. So after a slot in which 64 duties fail, a heap of over 128 MiB **may double** for 64 slots. `GOGC=100` allows that always, and `GOMEMLIMIT` sets a bound of your own.
+
+A Byzantine member that votes and then gives no partial delays a duty by 50 ms, or until the duty is 200 ms old.
+
+### Dense operators
+
+| On one core, beside other work | Plain, µs | With AVX-512 IFMA, µs |
+|---|---|---|
+| a partial from the table | 88 | 19 |
+| a collector's check of one signature | 1,461 | 535 |
+| its check of each of 64 | 172 | 74 |
+
+These are medians of three, from `go test ./internal/base/tbls -run XXX -bench Duty`. An operator uses IFMA wherever the processor has it.
+
+Four cores landed every duty of 90,000 validators among 75 operators, at 3.3 ms a duty. With 125,000 they missed a quarter of the first slot's. Each ran once, for three slots.
+So expect under a million on 32 cores: the target of 2,500,000 is **missed**.
+
+A seat takes some 2.3 KB of memory. `scenarios/bench/leviathan.yaml` has an operator with 500,000 seats on two cores, beside a liar. In one run on 32 cores with no IFMA, on seed 9310, it landed 250,080 of 266,016 duties (94.0%), in 1,854 MiB.
+That **fails the audit**, and misses the target of 99.9% in 1.5 GiB. An eighth of it landed every duty on four cores, in 280 MiB.
+
+### Many operators
+
+A duty touches only its committee, but an operator keeps a link to everyone that it sits with. With s seats among N operators, drawn evenly, that is N(1 - e^(-3.8 s/N)) peers:
+510 in storm, and 1,560 for 450 seats among 10,000 operators. A link takes about 35 KiB. A home router may refuse so many lasting connections; we have not tried one.
+Committees that are drawn from fewer operator sets need fewer links, and make duties cheaper too.
+
+### Large pools
+
+    go run ./bench/scale -validators 400000 -real 0 -rows status,page,plan,add,newcomer
+    go run ./bench/scale -validators 0 -rows create,replace,refresh,import
+
+The first makes up a pool over 2,000 operators. Its records are true, and one process answers for those operators, each with a port and a key of its own. The commands and the new operator are real.
+Each figure is one run on four cores of a busy machine, which the command shared with the chain and all operators.
+
+| | 40,000 validators | 400,000 |
+|---|---|---|
+| `pool status` | 3.6 s, 337 MiB | 10.6 s, 629 MiB |
+| the page's first look | 3.2 s, 396 MiB | 14.3 s, 946 MiB * |
+| `pool plan` of 1,000 | 2.3 s, 299 MiB | 4.7 s, 558 MiB |
+| `pool plan` of as many again | 4.1 s, 350 MiB | 16.8 s, 803 MiB * |
+| `pool add`, without its wait for finality | 2.8 s, 359 MiB * | 3.2 s, 656 MiB * |
+| a new operator's start; of that, the proofs | 12 s; 8.6 s * | 98 s; 68 s |
+| what it reads, as hex; the log's size | 15.7 MB; 7.6 MB | 157 MB; 76 MB |
+| its restart, and its memory afterwards | 1.4 s, 21 MiB * | 1.3 s, 38 MiB |
+
+A star marks a figure from before [the last tuning](../decisions/large-pools.md#each-changes-gain). Opening a vault takes 256 MiB of each peak.
+With `-validators 4000 -operators 200`, a status takes 0.8 s, a plan of 1,000 takes 1.0 s, and a new operator 1.7 s.
+At 400,000 an operator keeps about 160 MB of the log and its fold on disk.
+
+The second runs five real operators, with slots of 1 s and epochs of 8 s. The time includes the waits for finality and for the handover.
+
+| | Time | The command's CPU and memory | All operators' CPU |
+|---|---|---|---|
+| `pool create` of 3,750 | 63 s | 15 s, 467 MiB | 119 s |
+| `pool replace` of 3,000 seats | 109 s | 13 s, 421 MiB | 251 s |
+| `pool refresh --all` of 1,000 (`-made 1000`), beside a second such run | 48 s | 6.5 s, 304 MiB | 52 s |
+| `pool import` of 10,000, with a cheap derivation | 126 s | 50 s, 359 MiB | 105 s |
+
+A keystore with scrypt takes 256 MiB more on each core, and at most 16 are opened at once.
+
+#### Restarts
+
+Links come up [in the order of need](../../docs/operator.md#network). `bench/mass-restart.sh 50 200` restarts every operator in mid-epoch. In one run on five shared cores, with `SEED=603`:
+
+| Operators, with 300 seats each | Possible duties landed | CPU of the restart for each, ms |
+|---|---|---|
+| 50 | all 420 | 216 |
+| 200 | all 1,668 | 575 |
+
+Duties count as possible again from the second slot. The cost grows with an operator's peers, so the target of a constant one is **missed**.
+
+`bench/many-peers.sh` links one operator to 10,000 peers in memory, with both ends on two cores. In one run, the 5,000 that it needed first took 6.6 s, and all took 37 s. It runs no duty.
+
+### Other benchmarks
+
+[ceremony.md](../../docs/post-quantum.md) has the speed at which a leanXMSS key is made.
+
+`make bench` runs the first five, and draws plots. None of these has been run on the present code. [The journal](older-figures.md) has their figures for earlier commits.
+
+| Command | Measures |
+|---|---|
+| `bench/run.sh clusters whale` | few operator sets; one operator with 30,000 seats |
+| `bench/restart.sh` | how soon that operator signs after a power cut |
+| `bench/busiest.sh` | the p99 when the busiest operator is stopped, slow or lying |
+| `bench/proposals.sh` | a thousand proposals beside faulty members |
+| `bench/sizes.sh` | how many validators one machine carries |
+| `bench/overload.sh 8` | an operator that has a ninth of a core |
+| [the commands for several machines](../../docs/testing.md#several-machines) | storm on three sites, a large DKG, and a million validators |
 
 ## An eighth, at d7ab373b
 
