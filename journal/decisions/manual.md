@@ -1,0 +1,30 @@
+# A short manual, with a generated reference
+
+## The problem
+
+The users' pages had about 30,000 words in thirteen files. A pool's operator had to use grep, and called them a proof.
+Each page was also a test, so the commands that a user types lay among loops and helpers that only a simulated chain needs.
+
+## Walk-throughs
+
+| Option | For | Against |
+|---|---|---|
+| Run each page as it stands | what is shown has run, in that order | the pool's page needs nine operators and 8,000 words |
+| Leave the pages untested | short | they go stale |
+| **Keep the scripts as test data, and hold each shown command to them** | short pages, and no case lost | the excerpts' order is not tested |
+
+Getting started is still run whole, since a reader pastes all of it. The other pages use its names.
+
+## The reference
+
+Each page is made by a test in the package that has the facts, so no catalogue had to be exported. The same test fails when its page is stale.
+
+Metrics are read from the source. A scrape would have been simpler, but both services leave out a metric whose value they do not know, so a new one could have been missed in silence.
+The price is that a metric's name and help must be literals.
+
+## What went wrong
+
+- The first reference held the number of cores of the machine that wrote it, as a flag's default. It was stale on every other machine.
+- The old page on a shared store quoted two messages that the code no longer had. Only fenced blocks are tested, so that can happen again to a message that is quoted in a table.
+
+The five pages that took the thirteen's place have about 11,000 words.
