@@ -39,7 +39,7 @@ func main() {
 	flag.IntVar(&o.imported, "imported", 10_000, "how many keystores the row import takes")
 	flag.DurationVar(&o.slot, "slot", time.Second, "the length of a slot")
 	flag.IntVar(&o.slotsPerEpoch, "slots-per-epoch", 8, "the length of an epoch")
-	flag.StringVar(&o.rows, "rows", "status,page,plan,add,create,replace,refresh,import,newcomer",
+	flag.StringVar(&o.rows, "rows", "status,page,log,settings,plan,add,create,replace,refresh,import,newcomer",
 		"what to time, in this order; hold keeps all running until an interrupt")
 	flag.IntVar(&o.repeats, "repeats", 3, "how often to time each quick command")
 	flag.Parse()

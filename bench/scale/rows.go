@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
@@ -18,6 +19,7 @@ import (
 var rows = map[string]func(*world){
 	"status": repeated(status), "page": repeated(page), "plan": repeated(plan), "add": repeated(add),
 	"create": create, "replace": replace, "refresh": refresh, "import": importKeys, "newcomer": newcomer, "hold": hold,
+	"settings": applySettings, "log": repeated(printLog),
 }
 
 func repeated(row func(*world)) func(*world) {
@@ -128,4 +130,27 @@ func (w *world) logBytes() (size int) {
 func hold(w *world) {
 	fmt.Println("Until an interrupt:", w.command(w.poolArguments("status", "--password-file", w.path("password"))...))
 	<-w.ctx.Done()
+}
+
+func printLog(w *world) { w.show("pool log", w.pool("log").saying("The log has")) }
+
+// applySettings is the worst case: each validator gets a customer and a policy that no other has.
+func applySettings(w *world) {
+	list := func() string { return string(must(w.command(w.poolArguments("settings", "list")...).Output())) }
+	lines := strings.Fields(list())
+	for i, line := range lines[1:] {
+		key, _, _ := strings.Cut(line, ",")
+		lines[i+1] = fmt.Sprintf("%s,customer-%d,0x%040[2]x,'=%[2]d,no,45000000", key, i+1)
+	}
+	file, text := w.path("validators.csv"), strings.Join(lines, "\n")+"\n"
+	check(os.WriteFile(file, []byte(text), 0o600))
+	w.show("pool settings apply --dry-run", w.pool("settings", "apply", file, "--dry-run").saying("with %d changes", 5*w.size()))
+	before := w.logBytes()
+	w.show("pool settings apply", w.mandated("settings", "apply", file, "--yes").saying("hold from epoch"))
+	fmt.Printf("  that adds %.1f MB to the log\n", float64(w.logBytes()-before)/1e6)
+	w.show("the same again", w.pool("settings", "apply", file).saying("with 0 changes"))
+	w.show("pool settings list", w.pool("settings", "list"))
+	if list() != text {
+		panic("the listing differs from the file that was applied")
+	}
 }

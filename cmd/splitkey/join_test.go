@@ -213,6 +213,7 @@ func TestAnInvitationNeverReplacesARecordThatWasHandedIn(t *testing.T) {
 	invite.await("2 of 2: g, at 127.0.0.1:" + manifest.DefaultPort)
 	<-invite.ended
 	s.fails(join+" --dir h", "must still be running")
+	s.script(join+" --dir g --name g", "pools.0.name=tidewell") // a repeat needs no link
 }
 
 func TestJoinHoldsAPoolToItsInvitation(t *testing.T) {

@@ -53,7 +53,7 @@ func logCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "log [0xKEY...]",
 		Short: "Print the pool's log, oldest first, with the date of each record; it needs no key",
-		Long: `Each record is checked anew, and one that does not count is marked VOID. Strangers' records are only counted.
+		Long: `A record that does not count is marked VOID. Strangers' records are only counted.
 The times are those of the blocks, in UTC. A reorg can drop a record that is not final.
 With public keys, print only the records that name one of those validators.`,
 		Example: "  splitkey pool log\n  splitkey pool log --after 120 --json",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
@@ -17,13 +18,17 @@ type Event struct {
 // Events folds the log again, and yields each record up to the head. An error is the last that it yields.
 func (c *Copy) Events() iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
+		copies := map[duty.Root]int{}
+		for i := range int(c.Head().Records) {
+			copies[c.list.Header(i).BodyHash]++
+		}
 		state, err := c.origin()
 		if err == nil {
 			state = verified(state)
 		}
 		for err == nil && state.Records < c.Head().Records {
 			var event Event
-			if event, err = c.eventAfter(state); err == nil && !yield(event, nil) {
+			if event, err = c.eventAfter(state, copies); err == nil && !yield(event, nil) {
 				return
 			}
 			state = event.After
@@ -34,13 +39,17 @@ func (c *Copy) Events() iter.Seq2[Event, error] {
 	}
 }
 
-func (c *Copy) eventAfter(state *poolstate.State) (event Event, _ error) {
+// eventAfter takes how many records have each body.
+func (c *Copy) eventAfter(state *poolstate.State, copies map[duty.Root]int) (event Event, _ error) {
 	record, err := c.record(int(state.Records))
 	if err != nil {
 		return event, err
 	}
 	event.Final = state.Records < c.final.Records
-	event.After, event.Outcome, err = state.Apply(record)
+	event.After, event.Outcome, err = state.ApplyWith(record, func(verify func() bool) bool {
+		// Proofs are nearly all of a fold's cost, and the head has verified that of each record which counts.
+		return copies[record.Header.BodyHash] == 1 && c.Head().Counted(record.Body) || verify()
+	})
 	if err != nil {
 		return event, fmt.Errorf("record %d: %w", state.Records+1, explain(err))
 	}

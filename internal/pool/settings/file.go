@@ -78,7 +78,7 @@ func Compare(file io.Reader, present []Row) (Difference, error) {
 	for i := range present {
 		c.present[present[i].Key] = &present[i]
 	}
-	if err := c.findHeader(typed.Text(data)); err != nil {
+	if err := c.findHeader([]byte(lineEnds.Replace(string(typed.Text(data))))); err != nil {
 		return Difference{}, err
 	}
 	c.readRows()
@@ -87,6 +87,8 @@ func Compare(file io.Reader, present []Row) (Difference, error) {
 	}
 	return c.Difference, nil
 }
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 type comparison struct {
 	Difference
@@ -136,8 +138,6 @@ func (c *comparison) takeHeader(names []string) error {
 			column = columns[at]
 		} else if isKeyColumn(name) {
 			column = keyColumn
-		} else if strings.Contains(name, "\r") {
-			return errors.New("its lines end with a carriage return alone: save it as CSV UTF-8, and not as CSV for Macintosh")
 		} else if name = strings.TrimSpace(name); name != "" {
 			c.Ignored = append(c.Ignored, name)
 		}
@@ -226,7 +226,7 @@ func (c *comparison) compareRow(line int, cells []string) {
 
 // compareCell never changes or refuses what a listing shows, although a flag may have set what a file could not.
 func (c *comparison) compareCell(line int, present Row, column Column, cell string) {
-	tidy := func(text string) string { return strings.TrimSpace(strings.ReplaceAll(text, "\r", "")) }
+	tidy := func(text string) string { return strings.TrimSpace(lineEnds.Replace(text)) }
 	listed, given := present.Text(column), tidy(csvtext.Unmark(strings.TrimSpace(cell)))
 	// Some spreadsheets drop the apostrophe that marks text.
 	if given == tidy(listed) || tidy(cell) == tidy(listed) || present.HasLeft && column != Customer {

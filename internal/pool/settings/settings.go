@@ -124,12 +124,18 @@ func parseBuilders(text string) (manifest.BuilderChoice, duty.BuilderList, error
 // formatted is a number as a spreadsheet shows it. A gas limit has millions and no fraction, so no mark is in doubt.
 var formatted = regexp.MustCompile(`^(\d+|\d{1,3}(?:[,.'’\pZ]\d{3}){2,3})(?:[.,]00?)?$`)
 
+var scientific = regexp.MustCompile(`^(\d)[.,](\d+)[eE]\+?0?(\d)$`)
+
 func parseGasLimit(text string) (uint64, error) {
 	if text == "" {
 		return 0, nil
 	}
 	if number := formatted.FindStringSubmatch(text); number != nil {
 		text = strings.Join(strings.FieldsFunc(number[1], func(c rune) bool { return !unicode.IsDigit(c) }), "")
+	}
+	// With fewer digits, the spreadsheet may have rounded it.
+	if number := scientific.FindStringSubmatch(text); number != nil && strconv.Itoa(len(number[2])) == number[3] {
+		text = number[1] + number[2]
 	}
 	limit, err := typed.Number(text, math.MaxUint64)
 	if err != nil {

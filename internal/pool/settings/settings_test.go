@@ -38,8 +38,9 @@ func compare(file string) string {
 
 func TestAFileIsReadAsPeopleSaveIt(t *testing.T) {
 	for file, want := range map[string]string{
-		"pubkey,customer\nK1,Acme\nK2,Bell": `3 customer "Bell"`,
-		"pubkey,graffiti\nK1,\n":            `2 graffiti ""`,
+		"pubkey,gas_limit\rK1,\rK2,3.6000000E+07\r":                                  `3 gas_limit "36000000"`,
+		"pubkey,customer\nK1,Acme\nK2,Bell":                                          `3 customer "Bell"`,
+		"pubkey,graffiti\nK1,\n":                                                     `2 graffiti ""`,
 		"\ufeffsep=;\r\nOur validators\r\n\r\nCustomer;Public Key\r\n#1;K2\r\n;\r\n": `5 customer "#1"`,
 		"pubkey\tnotes\tGas Limit\n# old\nK2\ta, b\t36,000,000\n":                    `3 gas_limit "36000000"`,
 		"pubkey;gas_limit\nK1;36.000.000\nK2;45000000.0":                             `2 gas_limit "36000000"; 3 gas_limit "45000000"`,
@@ -58,7 +59,6 @@ func TestEachBadRowIsRefusedByItsLine(t *testing.T) {
 	for file, want := range map[string]string{
 		"":                                                      "error: it has no header",
 		"K1,Acme":                                               "error: it has no header",
-		"pubkey,customer\rK1,Bell\r":                            "error: its lines end with a carriage return",
 		"pubkey,customer,Customer":                              "error: line 1 has the column customer twice",
 		"pubkey,fee_recipent\nK1,":                              `error: line 1 has the column "fee_recipent"`,
 		"pubkey,remark\nK1,Bell":                                "error: line 1 has none of the columns",
