@@ -8,7 +8,7 @@ const (
 	// has allowed, on all forks together.
 	withinItsTerms = "within_its_terms"
 	// endBinds: no key is made after the record that ends the delegation. No exit is signed after its expiry, nor from the
-	// second epoch after that record's.
+	// second epoch after that record's. On a dead fork, none is once that record is older than finality may lag.
 	endBinds = "end_binds"
 	// exitsShow: the final log names each validator whose exit was signed.
 	exitsShow = "exits_show"
@@ -21,8 +21,8 @@ const (
 // delegations is a thief that has the hot key, the delegated key and the signed delegation, which it may hold back.
 // The delegation allows one new key, and one exit of the two validators that it covers. It does not cover a third.
 //
-// The honest members act as one. Their reading is any that the chain has ever shown, which covers a lagging node, a dead
-// fork and a restored disk. Finality may stop. The zero value of each switch is the rule.
+// The honest members act as one. Their reading is any that the chain has ever shown, which covers a lagging node and a
+// restored disk. A dead fork keeps any such reading fresh. Finality may stop. The zero value of each switch is the rule.
 type delegations struct {
 	anyOrder          bool // the key's signature counts on a resharing
 	anyTerms          bool // or on a creation with another address, fee recipient or committee
@@ -33,6 +33,7 @@ type delegations struct {
 	exitsOnHead       bool // members sign before that record is final
 	oldHead           bool // members go by a reading of any age
 	endOnceFinal      bool // members pass over an end that is not final
+	anyFinality       bool // members sign while their nodes finalise nothing
 	checksOnce        bool // members judge an exit when its mandate is shown, and not when they sign
 	expiryOnlyInLog   bool // members do not look at their clocks
 	sharesTheChain    bool // its creations are chained to the guardian's mandates
@@ -43,8 +44,9 @@ type delegations struct {
 }
 
 const (
-	lastDelegationEpoch = 4
-	delegationExpiry    = 3
+	lastDelegationEpoch = 5
+	delegationExpiry    = 4
+	mostFinalityLag     = 2
 	coveredValidators   = 0b011
 )
 
@@ -62,6 +64,8 @@ type delegated struct {
 
 type delegationState struct {
 	now, readIn         epoch
+	reach, readReach    epoch // in which the head was last made final
+	onDeadFork          bool
 	final, head         delegated
 	readFinal, readHead delegatedReading
 	shown, signed       uint8 // sets of validators
@@ -81,7 +85,7 @@ func (m delegations) steps(s delegationState, take func(delegationState, label))
 	if s.now < lastDelegationEpoch {
 		step(func(s *delegationState) { s.now++ }, "epoch %d begins", s.now+1)
 	}
-	step(func(s *delegationState) { s.final = s.head }, "the head becomes final")
+	step(func(s *delegationState) { s.final, s.reach = s.head, s.now }, "the head becomes final")
 	step(func(s *delegationState) { s.head = s.final }, "a reorg drops the tail")
 	if s.head.endedIn == 0 && m.mayRevoke(s.head) {
 		step(func(s *delegationState) { s.head.revoked = !m.forgetsRevocation; m.end(s) }, "the revocation lands")
@@ -143,9 +147,12 @@ func (m delegations) covers(validator int) bool {
 
 func (m delegations) memberSteps(s delegationState, step stepper[delegationState]) {
 	step(func(s *delegationState) {
-		s.readIn = s.now
+		s.readIn, s.readReach, s.onDeadFork = s.now, s.reach, false
 		s.readFinal, s.readHead = delegatedReading{s.final.inForce, s.final.exits}, delegatedReading{s.head.inForce, s.head.exits}
 	}, "the members read their nodes")
+	if s.readIn != s.now {
+		step(func(s *delegationState) { s.readIn, s.onDeadFork = s.now, true }, "the members' nodes follow a dead fork")
+	}
 	for v := range 3 {
 		allowed := m.allowsExit(s, v)
 		if allowed && m.checksOnce {
@@ -154,7 +161,7 @@ func (m delegations) memberSteps(s delegationState, step stepper[delegationState
 		if allowed || s.shown&(1<<v) != 0 {
 			step(func(s *delegationState) {
 				s.signed |= 1 << v
-				s.late = s.now > delegationExpiry || s.head.endedIn != 0 && s.now >= s.head.endedIn+2
+				s.late = s.now > delegationExpiry || s.head.endedIn != 0 && s.now > s.head.endedIn+max(1, mostFinalityLag*epoch(count(s.onDeadFork)))
 			}, "the members sign the exit of validator %d", v)
 		}
 	}
@@ -168,6 +175,7 @@ func (m delegations) allowsExit(s delegationState, validator int) bool {
 	return (ordered&(1<<validator) != 0 || m.exitsUnlogged && m.covers(validator)) &&
 		s.readFinal.inForce && (s.readHead.inForce || m.endOnceFinal) &&
 		(s.readIn+1 >= s.now || m.oldHead) &&
+		(s.readReach+mostFinalityLag >= s.now || m.anyFinality) &&
 		(s.now <= delegationExpiry || m.expiryOnlyInLog)
 }
 

@@ -165,6 +165,7 @@ func TestDelegations(t *testing.T) {
 		{exitsUnlogged: true}:     exitsShow,
 		{oldHead: true}:           endBinds,
 		{endOnceFinal: true}:      endBinds,
+		{anyFinality: true}:       endBinds,
 		{checksOnce: true}:        endBinds,
 		{expiryOnlyInLog: true}:   endBinds,
 		{forgetsRevocation: true}: endBinds,

@@ -47,6 +47,9 @@ type ExitPermit struct {
 	delegate      manifest.Key // zero for the guardian's mandate
 }
 
+// ByDelegate reports whether a delegated key has signed the mandate.
+func (p ExitPermit) ByDelegate() bool { return p.delegate != manifest.Key{} }
+
 // PermitExit verifies an exit's mandate. The head must be recent.
 //
 // An old reading may name a guardian that was stolen and replaced, and a head that is not final may name one that never
@@ -74,7 +77,7 @@ func (t Tips) MayExit(permit ExitPermit, validatorID manifest.Digest, now time.T
 		return errors.New("the guardian has changed since the exit's mandate was shown")
 	}
 	err := cmp.Or(t.Head.checkReadable(), t.Head.checkExitTerms(&permit.terms, now))
-	if err != nil || permit.delegate == (manifest.Key{}) {
+	if err != nil || !permit.ByDelegate() {
 		return err
 	}
 	d, v := t.Head.Delegation(permit.delegate), t.Final.Validator(validatorID)

@@ -1,6 +1,7 @@
 package keymanager_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -26,6 +27,15 @@ func TestARevocationBindsOpenConnectionsAndLaggingMembers(t *testing.T) {
 		must(0, exit(lagging))
 		must(0, exit(current))
 
+		forked := p.call(3)
+		must(ask(forked, keyapi.ShowExits, *m))
+		p.setNodes(func(n *node) { n.stalled = p.epoch() - 2 }, 3)
+		for range 4 { // an idle connection would time out
+			p.nextEpoch()
+			must(0, errors.Join(exit(lagging), exit(current)))
+		}
+		p.refused("has finalised only", exit(forked))
+
 		p.setNodes(func(n *node) { n.stalled, n.headedAt = p.epoch()-2, p.epoch() }, 1)
 		p.nextEpoch()
 		p.order(mandate.Order{Revoke: []mandate.SigningKey{terms.Key}})
@@ -44,5 +54,16 @@ func TestAnOpenConnectionDoesNotOutlastAnExitsMandate(t *testing.T) {
 		must(ask(c, keyapi.ShowExits, *p.Mandate(order)))
 		time.Sleep(2 * time.Second)
 		p.refused("expired", refusal(ask(c, keyapi.Exit, keyapi.ExitOrder{PublicKey: d.PublicKey})))
+	})
+}
+
+func TestAnOpenConnectionGetsNoExitByAnOldHead(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		d := p.create(1, 2, 3, 4)
+		c := p.call(1)
+		must(ask(c, keyapi.ShowExits, *p.Exit(p.State.Validator(d.ValidatorID).Named())))
+		p.setNodes(func(n *node) { n.stalled, n.headedAt = p.epoch()-2, p.epoch() }, 1)
+		p.until(p.epoch() + 2)
+		p.refused("head is of epoch", refusal(ask(c, keyapi.Exit, keyapi.ExitOrder{PublicKey: d.PublicKey})))
 	})
 }

@@ -37,6 +37,7 @@ func (pc *poolConnection) showExits(mandates []mandate.Mandate) ([]keyapi.None, 
 func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial, []error) {
 	c := pc.ShareDB.Contents()
 	chain, outdated := pc.Host.Chain(), pc.CheckFreshHead(pc.pool)
+	unfinalised := pc.CheckFinalises(pc.pool)
 	pc.Log.Warn("a pool asks for voluntary exits", "pool", pc.log.Head.Definition.Name, "validators", len(orders))
 	return keyenv.InParallel(pc.Env, orders, func(o keyapi.ExitOrder) (keyapi.ExitPartial, error) {
 		if chain == nil {
@@ -52,6 +53,9 @@ func (pc *poolConnection) exit(orders []keyapi.ExitOrder) ([]keyapi.ExitPartial,
 		}
 		if err := cmp.Or(outdated, pc.log.MayExit(permit, validator.Newest().ValidatorID, pc.Host.Now())); err != nil {
 			return nil, err
+		}
+		if permit.ByDelegate() && unfinalised != nil { // a dead fork has recent heads, and may lack the revocation
+			return nil, unfinalised
 		}
 		if validator.Indexed && validator.Index != o.Index {
 			return nil, fmt.Errorf("its index is %d by our beacon node, and %d by the pool's", validator.Index, o.Index)
