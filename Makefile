@@ -59,7 +59,7 @@ SWEEPS := $(call tests-named,$(sweep-names))
 # These packages run whole operators or key managers in virtual time, in hundreds of tests that each take a second or so.
 # `make test` runs the tests that are named here, and `make virtual-tests` the others.
 VIRTUAL := ./internal/lab/virtual ./internal/pool/coordinator ./internal/lab/histories
-first-virtual-names := ACalmNetworkLands AMemberWithAnOldStore TwoClocksThatAreAMinute AnOperatorRefusesANodeOfAnother \
+first-virtual-names := AnOfflineGuardianDelegates ACalmNetworkLands AMemberWithAnOldStore TwoClocksThatAreAMinute AnOperatorRefusesANodeOfAnother \
 	ASpareNodeTakesOver ThePoolReplacesADeadOperator AScenariosEventsAreCarriedOut EveryDutyCrossesTheGloasFork \
 	MembersThatKnowNoPool AKeySignsAgainAfterARestore AStoppedValidatorAttests AnExitOfFuluAndAnExitOfGloas \
 	ARelayedLinkBecomesDirect SettingsChangeWithNoRestart EveryConcernHasAFault TheBudgetOf \
@@ -199,6 +199,10 @@ histories: ## the pool and the key managers in HISTORIES drawn histories of all 
 
 leaving-histories: ## as many of one kind: validators are stopped and freed
 	LEAVING=true OUT=runs/leaving-histories internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
+
+.PHONY: delegate-histories
+delegate-histories: ## as many of one kind: a thief of the hot key and a delegated key
+	OUT=runs/delegate-histories internal/lab/histories/sweep.sh 900000001 $(HISTORIES) $(PART)
 
 rule-histories: ## as many of one kind: a standing rule, a mender and a thief of the hot key
 	OUT=runs/rule-histories internal/lab/histories/sweep.sh 1000001 $(HISTORIES) $(PART)

@@ -52,6 +52,7 @@ func planCommand(o *poolOptions) *cobra.Command {
 		Long: `Choose a committee for each new validator:
 within each operator's capacity, evenly, and with no hard label on a third of a committee or more.
 The members are asked to call each other, and an operator that is cut off from the others gets no seat.
+If this folder's delegation lists their address, they get only its operators, and its fee recipient for that address.
 The plan stays in this folder until "pool create"; "pool discard" gives it up.
 The same command changes nothing while its plan waits, and plans as many again once they are made.
 So a script names each batch with --batch: a batch is planned once, whenever and in whichever folder that is repeated.`,
@@ -87,6 +88,9 @@ So a script names each batch with --batch: a batch is planned once, whenever and
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
 			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err
+			}
+			if len(members) == 0 {
+				p.Pool, options, _ = p.WithinDelegation(0, options) // whatever is left of its count, so that a repeat plans the same
 			}
 			if batch, err := p.PlannedAlready(wanted, members, options); err != nil {
 				return err
@@ -124,6 +128,7 @@ func createCommand(o *poolOptions) *cobra.Command {
 		Short: "Have the operators generate the planned keys by DKG, and write their deposits",
 		Long: `Have the guardian mandate the plan, and lead the running operators through a distributed key generation
 (DKG) for each validator in it. No machine ever has a whole key.
+With no --guardian or --draft, a key from "pool delegate" orders them instead.
 A deposit is written only once its record is final, and every member has its share on disk.
 After any failure, run it again: it goes on where it stopped, and needs no guardian once the mandate is in the log.`,
 		Args: cobra.NoArgs,
@@ -160,9 +165,14 @@ No share is erased. Only what the log has takes the guardian.`,
 		Args: cobra.NoArgs,
 	}
 	o.mandateFlags(cmd)
+	// Frees the seats that a thief of a delegated key has filled. Off, since another folder may have handed out the deposits
+	// of such keys. Turn it on in the folder that has written all deposits. Its gain was not measured:
+	// journal/decisions/delegation.md.
+	revoked := cmd.Flags().Bool("revoked", false,
+		"also give up each key that a revoked delegated key has created, unless this folder or the chain has its deposit")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			count, err := p.Discard(ctx)
+			count, err := p.With(coordinator.Options{Revoked: *revoked}).Discard(ctx)
 			if err == nil {
 				cli.Return(cmd, discardResult{count})
 				cli.Say(cmd, "Gave up what was planned for %s.", cli.Counted(count, "validator"))

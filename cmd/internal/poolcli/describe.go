@@ -44,6 +44,8 @@ func details(order *mandate.Order) (lines []string) {
 		return []string{deposit, describeOwnPolicy(terms.Own)}
 	case order.Ceremony != nil:
 		return describeCeremony(order.Ceremony)
+	case order.Delegate != nil:
+		return append(describeDelegation(order.Delegate), aboutDelegating)
 	case order.Import != nil:
 		return []string{describeOwnPolicy(order.Import.Own)}
 	case order.Policy != nil:

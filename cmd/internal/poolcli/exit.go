@@ -26,6 +26,7 @@ func exitCommand(o *poolOptions) *cobra.Command {
 		Long: `End validators for good. The guardian mandates the exits, and a threshold of each committee signs them.
 That takes no record and no gas. If our execution node fails, --all exits those that this folder knows, and then fails.
 It fails too if a stop is unfinished.
+With no --guardian or --draft, a key from "pool delegate" orders them instead. That does take a record, and waits for finality.
 The operators must keep running until the validators have exited.
 A saved exit never expires, outlives any resharing, and can be sent by whoever has it.
 A repeat signs only the exits that are neither on the chain nor saved.
@@ -36,7 +37,7 @@ An exit by --first-index is void if its validator gets another index, and can en
 	}
 	keys := validatorArgs(cmd)
 	options := exitFlags(cmd)
-	o.draftFlags(cmd)
+	o.mandateFlags(cmd)
 	cli.Returns[exitsResult](cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := options.check(cmd, *keys); err != nil {

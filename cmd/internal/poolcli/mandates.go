@@ -240,7 +240,7 @@ func (p openPool) apply(ctx context.Context, file *mandatefile.File) error {
 	if len(mandates[0].TopUp) > 0 {
 		cli.Say(p.cmd, "To get the deposits, run `splitkey pool top-up` again. It needs no guardian now.")
 	}
-	if len(mandates[0].Cancel) > 0 {
+	if len(mandates[0].Cancel)+len(mandates[0].Revoke) > 0 {
 		return nil // the folder need not have the hot key
 	}
 	return p.reportResumed(p.ResumeOrdered(ctx))

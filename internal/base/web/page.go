@@ -45,8 +45,12 @@ func (f withShared) Open(name string) (fs.File, error) {
 }
 
 // Reply answers a request with JSON.
-func Reply(w http.ResponseWriter, body any) {
+func Reply(w http.ResponseWriter, body any) { ReplyWith(w, http.StatusOK, body) }
+
+// ReplyWith is Reply with another status.
+func ReplyWith(w http.ResponseWriter, status int, body any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has gone
 }

@@ -26,7 +26,10 @@ func (p *Page) Fields(types ...reflect.Type) {
 }
 
 // LinkTo leads to the table that Fields gives a type.
-func LinkTo[T any]() string { return link(reflect.TypeFor[T]().String()) }
+func LinkTo[T any]() string { return LinkToType(reflect.TypeFor[T]()) }
+
+// LinkToType is LinkTo for a type that is known only at run time.
+func LinkToType(t reflect.Type) string { return link(t.String()) }
 
 type fieldTables struct {
 	*Page

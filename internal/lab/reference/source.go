@@ -100,6 +100,16 @@ func (s Source) Constants(typeName string) (rows [][]string) {
 	return rows
 }
 
+// Literals returns each string literal that begins in a certain way.
+func (s Source) Literals(prefix string) (found []string) {
+	for _, node := range nodesIn[*ast.BasicLit](s.files...) {
+		if text, isString := literal(node); isString && strings.HasPrefix(text, prefix) {
+			found = append(found, text)
+		}
+	}
+	return found
+}
+
 // prose joins comments into one line. Any of them may be nil.
 func prose(groups ...*ast.CommentGroup) string {
 	var words []string

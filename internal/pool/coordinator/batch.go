@@ -19,6 +19,8 @@ type NewValidator struct {
 	ID        manifest.Digest      `json:"id"`
 	PublicKey *tbls.PublicKey      `json:"pubkey"`  // nil until it is made
 	Members   []cluster.OperatorID `json:"members"` // its first
+	// Foreign says that a delegated key has ordered it from another folder, which may be a thief's.
+	Foreign bool `json:"-"`
 
 	terms mandate.Create // with no keys
 }
@@ -26,12 +28,15 @@ type NewValidator struct {
 // Batch returns the validators of a named batch, whether they are planned, mandated or made.
 // With no name it returns all that are not made yet. The log must have been read.
 func (p *Pool) Batch(name string) (batch []NewValidator) {
-	state := p.State()
+	state, c := p.State(), &command{Pool: p}
 	for v := range state.Like(func(v *validator) bool { return name != "" || v.Newest() == nil }) {
 		if v.Imported() || name != "" && !planner.InBatch(state.Pool, name, v.ValidatorID) {
 			continue
 		}
-		one := NewValidator{ID: v.ValidatorID}
+		one := NewValidator{ID: v.ValidatorID, Foreign: !c.mayFund(v)}
+		if one.Foreign && name == "" {
+			continue
+		}
 		one.terms = mandate.Create{Credentials: v.Credentials, Gwei: v.Gwei, Own: state.OwnPoliciesFrom(v.ValidatorID, 0)[0].Own}
 		if first := v.Generation(0); first != nil {
 			one.PublicKey, one.Members = &v.PublicKey, first.Members
@@ -66,7 +71,7 @@ func (p *Pool) PlannedAlready(sizes []int, named []cluster.OperatorID, options p
 	}
 	book, _ := p.Customers() // with no book, no customer matches
 	isAsked := func(v NewValidator, size int) bool {
-		if v.terms.Credentials != terms.Credentials || v.terms.Gwei != terms.Gwei || v.terms.Own != terms.Own {
+		if v.Foreign || v.terms.Credentials != terms.Credentials || v.terms.Gwei != terms.Gwei || v.terms.Own != terms.Own {
 			return false
 		}
 		if v.PublicKey != nil { // its customer may have changed since, and a barred member may have been replaced

@@ -295,7 +295,8 @@ func (c *command) withoutDeposit(validators []*validator) ([]*validator, error) 
 	if err != nil {
 		return nil, err
 	}
-	if validators = filter(validators, func(v *validator) bool { return !notes.HasDeposit(v.PublicKey) }); len(validators) == 0 {
+	validators = filter(validators, func(v *validator) bool { return !notes.HasDeposit(v.PublicKey) && c.mayFund(v) })
+	if len(validators) == 0 {
 		return nil, nil
 	}
 	if err := c.openLedger(); err != nil {

@@ -91,7 +91,7 @@ func (p *Pool) Create(ctx context.Context) (*report.Outcome, error) {
 	}
 	outcome, err := c.finish(r, err)
 	outcome.FailWithoutDeposit()
-	return outcome, errors.Join(err, c.dropPlanIfFinal())
+	return outcome, errors.Join(err, c.checkPlanIsOurs(), c.dropPlanIfFinal())
 }
 
 // orderPlan has the guardian mandate what the log lacks of the stored plan.
@@ -136,7 +136,7 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 		jobs = append(jobs, keyjob.Finish(c.keys[v.ValidatorID]))
 	}
 	for _, v := range c.State().InOrder() {
-		if v.Open != nil && v.Open.Kind == poolstate.Create {
+		if v.Open != nil && v.Open.Kind == poolstate.Create && c.mayFund(v) {
 			jobs = append(jobs, keyjob.Create(v))
 		}
 	}
@@ -159,7 +159,7 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	lost, err := c.lostKeys(c.planner().Validators())
+	lost, err := c.lostKeys(c.planner().Validators(), p.options.Revoked)
 	if err != nil {
 		return 0, err
 	}
@@ -181,7 +181,12 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 }
 
 // lostKeys returns the validator ids of those of some validators that may be given up.
-func (c *command) lostKeys(validators []*validator) (lost []manifest.Digest, _ error) {
+func (c *command) lostKeys(validators []*validator, withAbandoned bool) (lost []manifest.Digest, err error) {
+	if withAbandoned {
+		if lost, err = c.abandonedKeys(validators); err != nil {
+			return nil, err
+		}
+	}
 	lacking, err := c.withoutDeposit(validators)
 	if err != nil {
 		return nil, err
@@ -189,7 +194,7 @@ func (c *command) lostKeys(validators []*validator) (lost []manifest.Digest, _ e
 	keys, err := c.surveyed(lacking)
 	dealtHere := c.folder.DealtHere()
 	for _, k := range keys {
-		if c.mayGiveUp(k, dealtHere) {
+		if c.mayGiveUp(k, dealtHere) && !slices.Contains(lost, k.ValidatorID) {
 			lost = append(lost, k.ValidatorID)
 		}
 	}
@@ -208,7 +213,7 @@ func (c *command) checkGivingUp(mandates []mandate.Mandate) error {
 	for _, m := range mandates {
 		named = append(named, c.current(m.GiveUp)...)
 	}
-	lost, err := c.lostKeys(named)
+	lost, err := c.lostKeys(named, true)
 	if err != nil {
 		return err
 	}

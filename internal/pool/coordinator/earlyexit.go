@@ -41,7 +41,7 @@ func (p *Pool) SignEarlyExits(
 	}
 	slices.SortFunc(validators, func(a, b *validator) int { return places[a.PublicKey] - places[b.PublicKey] })
 	if mandates == nil {
-		mandates, err = p.mandateExits(validators)
+		mandates, err = c.mandateExits(validators)
 	} else {
 		err = p.checkExitMandates(mandates)
 	}

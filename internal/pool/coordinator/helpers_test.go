@@ -253,8 +253,8 @@ func (w *world) takeImage() { w.ok(os.CopyFS(w.path("image"), os.DirFS(w.path("p
 
 func (w *world) restoreImage() {
 	w.ok(errors.Join(w.pool.Close(), os.RemoveAll(w.path("pool")), os.Rename(w.path("image"), w.path("pool"))))
-	for _, name := range []string{folder.KeyFile, folder.PayerFile} {
-		_ = os.Chmod(w.path("pool", name), 0o600) // the payer's is made when it is first needed
+	for _, path := range must(filepath.Glob(w.path("pool", "*.vault"))) {
+		w.ok(os.Chmod(path, 0o600))
 	}
 	w.pool = w.open("pool")
 }

@@ -43,8 +43,8 @@ func (p *Pool) SetRule(ctx context.Context, rule mandate.AutoReplacePolicy) erro
 	})
 }
 
-// beginReplacement is begin for a process that runs unattended. That confirms no mandate, which might be a thief's.
-func (p *Pool) beginReplacement(ctx context.Context) (*command, error) {
+// beginUnattended is begin for a process that runs unattended. That confirms no mandate, which might be a thief's.
+func (p *Pool) beginUnattended(ctx context.Context) (*command, error) {
 	c := p.newCommand(ctx)
 	if err := c.read(); err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func (p *Pool) beginReplacement(ctx context.Context) (*command, error) {
 // CheckCanAutoReplace fails if this folder could not mend the pool. So an auto-replacer finds that at its start, and not when a member
 // is dead.
 func (p *Pool) CheckCanAutoReplace(ctx context.Context) error {
-	c, err := p.beginReplacement(ctx)
+	c, err := p.beginUnattended(ctx)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (c *command) sendReplacement(replacement *poolstate.Replacement) error {
 
 // CloseReplacements closes the moves that the auto-replace policy has open.
 func (p *Pool) CloseReplacements(ctx context.Context) error {
-	c, err := p.beginReplacement(ctx)
+	c, err := p.beginUnattended(ctx)
 	if err != nil || !p.State().RuleHasMove() {
 		return err
 	}
@@ -84,7 +84,7 @@ func (p *Pool) CloseReplacements(ctx context.Context) error {
 // Mend gives a leaver's seats to spares, in each committee where the auto-replace policy allows that.
 // If a spare fails, Mend tries another. It gives no seat to any of the suspects.
 func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...cluster.OperatorID) (*report.Outcome, error) {
-	c, err := p.beginReplacement(ctx)
+	c, err := p.beginUnattended(ctx)
 	if err != nil {
 		return nil, err
 	}

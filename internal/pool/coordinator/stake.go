@@ -30,13 +30,13 @@ const (
 
 // SignExits has the guardian mandate, and the members sign, an exit for each of these validators, or for all if keys
 // is empty. The exits are valid from the current epoch. SignExits does not send them.
-// An exit takes no record and no gas, and this folder needs no execution node for it.
+// The guardian's exit takes no record and no gas, and this folder needs no execution node for it.
 func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]deposits.Exit, *report.Outcome, error) {
 	c, validators, err := p.beginExiting(ctx, keys)
 	if err != nil {
 		return nil, nil, err
 	}
-	mandates, err := p.mandateExits(validators)
+	mandates, err := c.mandateExits(validators)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -46,8 +46,7 @@ func (p *Pool) SignExits(ctx context.Context, keys []tbls.PublicKey) ([]deposits
 	return c.signExits(validators, mandates, nil)
 }
 
-// mandateExits has the guardian mandate the exits of some validators.
-func (p *Pool) mandateExits(validators []*validator) ([]mandate.Mandate, error) {
+func (p *Pool) exitOrder(validators []*validator) mandate.Order {
 	until := time.Now().Add(exitTime)
 	if !p.HasQuorum() {
 		until = time.Now().Add(offlineExitTime)
@@ -56,11 +55,19 @@ func (p *Pool) mandateExits(validators []*validator) ([]mandate.Mandate, error) 
 	for _, v := range validators {
 		order.Validators = append(order.Validators, v.Named())
 	}
-	file, err := p.draft(mandate.Order{Exit: &order})
+	return mandate.Order{Exit: &order}
+}
+
+// mandateExits has the guardian, or else the folder's delegated key, mandate the exits of some validators.
+func (c *command) mandateExits(validators []*validator) ([]mandate.Mandate, error) {
+	file, err := c.draft(c.exitOrder(validators))
 	if err != nil || file == nil {
 		return nil, err
 	}
-	return file.Mandates, nil
+	if d := c.State().DelegationOf(&file.Mandates[0]); d != nil {
+		err = c.logExits(d.Key.Ed25519, validators)
+	}
+	return file.Mandates, err
 }
 
 // SignMandatedExits is SignExits with mandates that were signed on other machines, and must cover the keys.

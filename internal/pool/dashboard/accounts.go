@@ -20,7 +20,7 @@ func (cfg Config) accounts(epochs, bars int) accounts.Overview {
 
 func (cfg Config) showAccounts(w http.ResponseWriter, r *http.Request, _ *watch.Report) error {
 	const mostBars = 75
-	epochs, err := number(r, "epochs", math.MaxInt32, math.MaxInt32)
+	epochs, err := web.Number(r, "epochs", math.MaxInt32, math.MaxInt32)
 	if err == nil {
 		web.Reply(w, cfg.accounts(epochs, mostBars))
 	}

@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -49,7 +48,7 @@ func showOperators(w http.ResponseWriter, _ *http.Request, report *watch.Report)
 }
 
 func (cfg Config) showHistory(w http.ResponseWriter, r *http.Request, _ *watch.Report) error {
-	epochs, err := number(r, "epochs", aDay, watch.KeptEpochs)
+	epochs, err := web.Number(r, "epochs", aDay, watch.KeptEpochs)
 	if err == nil {
 		web.Reply(w, cfg.History(epochs))
 	}
@@ -61,11 +60,11 @@ func showValidators(w http.ResponseWriter, r *http.Request, report *watch.Report
 	if err != nil {
 		return err
 	}
-	offset, err := number(r, "offset", 0, 1<<30)
+	offset, err := web.Number(r, "offset", 0, 1<<30)
 	if err != nil {
 		return err
 	}
-	limit, err := number(r, "limit", 100, 1000)
+	limit, err := web.Number(r, "limit", 100, 1000)
 	if err != nil {
 		return err
 	}
@@ -86,19 +85,19 @@ func showValidators(w http.ResponseWriter, r *http.Request, report *watch.Report
 
 // matcher reads a request's filters, all of which a validator must pass.
 func matcher(r *http.Request) (func(*watch.Validator) bool, error) {
-	signing, err := oneOf(r, "signing", watch.Signings)
+	signing, err := web.OneOf(r, "signing", watch.Signings)
 	if err != nil {
 		return nil, err
 	}
-	status, err := oneOf(r, "status", watch.Statuses)
+	status, err := web.OneOf(r, "status", watch.Statuses)
 	if err != nil {
 		return nil, err
 	}
-	cause, err := oneOf(r, "cause", watch.Causes())
+	cause, err := web.OneOf(r, "cause", watch.Causes())
 	if err != nil {
 		return nil, err
 	}
-	operator, err := number(r, "operator", 0, math.MaxUint32)
+	operator, err := web.Number(r, "operator", 0, math.MaxUint32)
 	if err != nil {
 		return nil, err
 	}
@@ -119,25 +118,4 @@ func hasID(v *watch.Validator, id string) bool {
 		return strings.HasPrefix(v.PublicKey.String(), id)
 	}
 	return v.Index != nil && strconv.FormatUint(uint64(*v.Index), 10) == id
-}
-
-// oneOf refuses a word that is not known. An empty list in its place would read as good news.
-func oneOf[T ~string](r *http.Request, name string, known []T) (T, error) {
-	word := T(r.FormValue(name))
-	if word != "" && !slices.Contains(known, word) {
-		return "", fmt.Errorf("%s must be one of %v", name, known)
-	}
-	return word, nil
-}
-
-func number(r *http.Request, name string, usual, most int) (int, error) {
-	text := r.FormValue(name)
-	if text == "" {
-		return usual, nil
-	}
-	n, err := strconv.Atoi(text)
-	if err != nil || n < 0 || n > most {
-		return 0, fmt.Errorf("%s must be a whole number from 0 to %d", name, most)
-	}
-	return n, nil
 }

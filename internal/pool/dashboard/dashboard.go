@@ -3,8 +3,6 @@
 package dashboard
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"embed"
 	"fmt"
 	"net/http"
@@ -32,6 +30,8 @@ type Config struct {
 	Accounts func(epochs, bars int) accounts.Overview // may be nil
 	// Token, if set, must come with every request. Without one, the service must listen on loopback only.
 	Token string
+	// APIToken, if set, is taken in its place too.
+	APIToken string
 }
 
 // Handler returns the service.
@@ -52,7 +52,7 @@ func Handler(cfg Config) http.Handler {
 		return web.OnlyForHosts(nil, "give `splitkey pool serve` a --token-file", mux)
 	}
 	// A page that has pointed its own name at this machine has no token, so any name will do here.
-	return onlyWithToken(cfg.Token, mux)
+	return cfg.onlyWithToken(mux)
 }
 
 // view answers a request from a report. An error is the request's fault.
@@ -77,15 +77,13 @@ func (cfg Config) serve(show view) http.HandlerFunc {
 }
 
 // onlyWithToken takes the token as a bearer's, or as the password of any user, for which a browser asks by itself.
-func onlyWithToken(token string, next http.Handler) http.Handler {
-	wanted := sha256.Sum256([]byte(token))
+func (cfg Config) onlyWithToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, given, isBasic := r.BasicAuth()
 		if !isBasic {
 			given = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 		}
-		digest := sha256.Sum256([]byte(given))
-		if subtle.ConstantTimeCompare(digest[:], wanted[:]) != 1 {
+		if !web.SameToken(given, cfg.Token) && !web.SameToken(given, cfg.APIToken) {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Splitkey: any name, and the token as the password"`)
 			http.Error(w, "Give the token as a bearer token, or as the password of any user.", http.StatusUnauthorized)
 			return

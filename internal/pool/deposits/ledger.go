@@ -35,6 +35,7 @@ type Ledger struct {
 	rows    map[tbls.PublicKey]int  // the store's batch of each key, which anybody may have put there
 	inFiles map[tbls.PublicKey]bool // of the files that were read
 	found   []batch                 // those that the store does not know
+	numbers []int                   // of the batches that have folders
 	latest  batch                   // the latest that it knew, when it was read
 	last    int                     // the highest number in use
 }
@@ -64,6 +65,7 @@ func OpenLedger(f *folder.Folder, notes *folder.Notes) (*Ledger, error) {
 		if err != nil || number < 1 {
 			continue
 		}
+		l.numbers = append(l.numbers, number)
 		for _, path := range manifest.Files(f.Path(folder.DepositsDir, entry.Name())) {
 			if err := l.load(batch{number: number, path: path}, known[number]); err != nil {
 				return nil, err
@@ -194,6 +196,7 @@ func (l *Ledger) Write(signed []Signed, outcome *report.Outcome) (err error) {
 
 func (l *Ledger) writeBatch(name string, deposits []*Signed) (path string, _ error) {
 	l.last++
+	l.numbers = append(l.numbers, l.last)
 	path = l.folder.Path(folder.DepositsDir, strconv.Itoa(l.last), name)
 	if err := disk.SaveFrom(path, func(to *bufio.Writer) error { return writeList(to, deposits) }); err != nil {
 		return "", err

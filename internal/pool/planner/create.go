@@ -35,7 +35,7 @@ var ErrPlanWaits = errors.New("validators of the last plan are not made yet: run
 // Plan returns the order for one new validator with each committee.
 func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, now time.Time) (order mandate.Create, err error) {
 	waiting := len(p.Planned)
-	for range p.Log.Like(func(v *validator) bool { return v.Open != nil && v.Open.Kind == poolstate.Create }) {
+	for range p.Log.Like(func(v *validator) bool { return v.Open != nil && v.Open.Kind == poolstate.Create && !v.ByDelegate() }) {
 		waiting++
 	}
 	if waiting > 0 {

@@ -150,7 +150,8 @@ func (p Pool) Moves(
 		return nil, nil, fmt.Errorf("nothing was changed: %w. Admit another operator with `splitkey pool add`, and see that it "+
 			"runs. It counts once the pool's delay has passed; `splitkey pool invite` gets its record", unplaced)
 	}
-	for _, v := range undealt {
+	// The guardian must not sign, unread, for the other members of a committee that a delegated key has chosen.
+	for _, v := range slices.DeleteFunc(undealt, (*validator).ByDelegate) {
 		members, err := request.Choose(v, candidates)
 		if err != nil {
 			return nil, nil, fmt.Errorf("a validator that has no shares yet: %w; or give it up with `splitkey pool discard`", err)

@@ -1,0 +1,207 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/mandatefile"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/report"
+)
+
+// Delegate has the guardian delegate to a key of this folder's, and returns that key. A delegation that the folder has
+// already is replaced. With no payees it takes the pool's first address, and with no operators all that are admitted.
+func (p *Pool) Delegate(ctx context.Context, terms mandate.Delegation) (key manifest.Key, _ error) {
+	c, err := p.begin(ctx)
+	if err != nil {
+		return key, err
+	}
+	if own := p.OwnDelegation(); own != nil {
+		key = own.Key.Ed25519
+	} else if key, err = p.folder.MakeDelegatedKey(); err != nil {
+		return key, err
+	}
+	if len(terms.Payees) == 0 {
+		terms.Payees = []mandate.Payee{{Withdrawal: p.Definition().Withdrawal}}
+	}
+	if len(terms.Operators) == 0 {
+		terms.Operators = filter(slices.Collect(maps.Keys(p.State().Operators)), p.State().Admitted)
+	}
+	terms.Key, terms.Operators = mandate.Ed25519(key), slices.Compact(slices.Sorted(slices.Values(terms.Operators)))
+	err = c.orderForGood(func() ([]mandate.Order, error) {
+		if isRepeat(p.State().Delegation(key), terms) {
+			return nil, nil
+		}
+		return []mandate.Order{{Delegate: &terms}}, nil
+	})
+	if err == nil && p.State().Delegation(key) == nil {
+		err = poolstate.ErrNoDelegation
+	}
+	return key, asLastExport(err)
+}
+
+// isRepeat reports whether an unused delegation has these terms, and ends at most an hour sooner.
+func isRepeat(d *poolstate.Delegated, terms mandate.Delegation) bool {
+	if d == nil || d.Created > 0 || d.Exited > 0 || d.Until > terms.Until || terms.Until.Time().Sub(d.Until.Time()) > time.Hour {
+		return false
+	}
+	terms.Until = d.Until
+	return d.CheckTime(time.Now().Add(time.Hour)) == nil && reflect.DeepEqual(terms, d.Delegation)
+}
+
+// Revoke ends the delegations of these keys for good, or of all if none is given, and returns the keys.
+// It takes no hot key. A key that has no delegation yet can then get none.
+func (p *Pool) Revoke(ctx context.Context, keys []manifest.Key) ([]manifest.Key, error) {
+	c := p.newCommand(ctx)
+	if err := c.read(); err != nil {
+		return nil, err
+	}
+	if len(keys) == 0 { // an earlier run's revocation may not be final yet
+		for _, key := range slices.Concat(p.State().DelegatedKeys(), p.FinalState().DelegatedKeys()) {
+			if !slices.Contains(keys, key.Ed25519) {
+				keys = append(keys, key.Ed25519)
+			}
+		}
+	}
+	var order mandate.Order
+	for _, key := range slices.DeleteFunc(slices.Clone(keys), p.State().Revoked) {
+		order.Revoke = append(order.Revoke, mandate.Ed25519(key))
+	}
+	if err := c.order(just(order)); err != nil {
+		return nil, err
+	}
+	return keys, c.awaitRevoked(keys)
+}
+
+// settleDelegations is settle for mandates that were signed elsewhere. It also waits for their revocations, and fails if
+// a delegation among them has come to nothing.
+func (c *command) settleDelegations(mandates []mandate.Mandate) error {
+	var revoked []manifest.Key
+	for _, m := range mandates {
+		for _, key := range m.Revoke {
+			revoked = append(revoked, key.Ed25519)
+		}
+		if m.Delegate != nil && c.State().Revoked(m.Delegate.Key.Ed25519) {
+			return fmt.Errorf("the key %v is revoked for good: run `splitkey pool delegate` again, for a new one", m.Delegate.Key)
+		}
+	}
+	return c.awaitRevoked(revoked)
+}
+
+func (c *command) awaitRevoked(keys []manifest.Key) error {
+	return c.awaitFinal(func(s *poolstate.State) bool { return len(filter(keys, s.Revoked)) == len(keys) })
+}
+
+// awaitFinal waits until something that holds at the head is final. An earlier run may have sent its record.
+func (c *command) awaitFinal(holds func(*poolstate.State) bool) error {
+	if err := c.settle(); err != nil {
+		return err
+	}
+	err := c.sender.Until(c.ctx, func() (step string, done, total int) {
+		if holds(c.FinalState()) || !holds(c.State()) {
+			done = 1
+		}
+		return c.sender.FinalityStep(), done, 1
+	})
+	if err == nil && !holds(c.FinalState()) {
+		return errReorg
+	}
+	return err
+}
+
+// Delegations lists those of the log as it was last read, expired ones too.
+func (p *Pool) Delegations() []report.Delegation {
+	all := []report.Delegation{}
+	for _, d := range p.State().Delegations {
+		shown := report.Delegation{
+			Key: d.Key.Ed25519, Here: p.folder.HasDelegatedKey(d.Key.Ed25519), Until: d.Until.Time().UTC(),
+			Operators: d.Operators, LeastSize: int(d.LeastSize), Validators: d.Validators, Created: d.Created,
+			Exits: d.Exits, Exited: d.Exited, ExitsAny: d.ExitsAny,
+		}
+		for _, payee := range d.Payees {
+			shown.Payees = append(shown.Payees, report.Payee(payee))
+		}
+		all = append(all, shown)
+	}
+	return all
+}
+
+// OwnDelegation returns the newest delegation whose key this folder has, or nil. It may have expired.
+func (p *Pool) OwnDelegation() *poolstate.Delegated {
+	for _, d := range slices.Backward(p.State().Delegations) {
+		if p.folder.HasDelegatedKey(d.Key.Ed25519) {
+			return &d
+		}
+	}
+	return nil
+}
+
+// draft returns the mandates for some orders, or nil for none. With no guardian key at hand, the folder's delegated key
+// signs a creation or an exit. What its delegation does not allow becomes a draft for the guardian.
+func (p *Pool) draft(orders ...mandate.Order) (*mandatefile.File, error) {
+	d := p.OwnDelegation()
+	if d == nil || len(p.guardians) > 0 || p.ForGuardian || len(orders) != 1 || orders[0].Create == nil && orders[0].Exit == nil {
+		return p.draftForGuardian(orders...)
+	}
+	file, err := p.draftDelegated(d.Key.Ed25519, orders[0])
+	if !errors.Is(err, poolstate.ErrNotDelegated) {
+		return file, err
+	}
+	_, unsigned := p.draftForGuardian(orders...)
+	return nil, fmt.Errorf("%w; %w", err, unsigned)
+}
+
+func (p *Pool) draftDelegated(public manifest.Key, order mandate.Order) (*mandatefile.File, error) {
+	drafts, err := p.State().DraftDelegated(time.Now(), public, order)
+	if err != nil || len(drafts) == 0 {
+		return nil, err
+	}
+	key, err := p.folder.DelegatedKey(public)
+	if err == nil && order.Create != nil {
+		err = p.noteOrdered(order.Create)
+	}
+	if err != nil {
+		return nil, err
+	}
+	mandate.SignAll(drafts, key)
+	return &mandatefile.File{Mandates: drafts}, nil
+}
+
+// logExits puts a delegated key's order to exit some validators into the log, as far as that lacks it. It waits until
+// the members have it as final.
+func (c *command) logExits(key manifest.Key, validators []*validator) error {
+	unlogged := func(s *poolstate.State) []*validator {
+		return filter(validators, func(v *validator) bool {
+			logged := s.Validator(v.ValidatorID)
+			return logged == nil || logged.ExitedBy != key
+		})
+	}
+	if err := c.CheckCurrent(); err != nil && len(unlogged(c.FinalState())) > 0 {
+		return err
+	}
+	err := c.order(func() ([]mandate.Order, error) { return []mandate.Order{c.exitOrder(unlogged(c.State()))}, nil })
+	if err == nil {
+		err = c.awaitFinal(func(s *poolstate.State) bool { return len(unlogged(s)) == 0 })
+	}
+	if err != nil {
+		return err
+	}
+	var members []cluster.OperatorID
+	for _, v := range validators {
+		members = cluster.Union(members, v.Members())
+	}
+	clear(c.silent)
+	c.ask(func(conns *calls.Conns) {
+		calls.AwaitReadings(c.ctx, conns, members, 0, c.FinalState().Records, c.slotLength())
+	})
+	return nil
+}

@@ -1,0 +1,198 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
+// No guardian reads the committee of a validator that a delegated key orders, so a thief of that key can choose its
+// friends among the listed operators. That costs nothing until somebody sends the deposit. So a folder makes such a key,
+// and writes its deposit, only if it has noted that very order as its own.
+
+// orderDigest covers the terms too, since a thief can take a validator id that it has seen in our transaction.
+func (p *Pool) orderDigest(key mandate.NewKey, credentials deposit.Credentials, gwei uint64, own manifest.OwnPolicy) manifest.Digest {
+	order := mandate.Create{Credentials: credentials, Gwei: gwei, Own: own, Keys: []mandate.NewKey{key}}
+	return sha256.Sum256(append(codec.Marshal(order), p.options.request...))
+}
+
+func (p *Pool) noteOrdered(order *mandate.Create) error {
+	notes, err := p.folder.Notes()
+	if err != nil {
+		return err
+	}
+	var digests []manifest.Digest
+	for _, key := range order.Keys {
+		digests = append(digests, key.ValidatorID, p.orderDigest(key, order.Credentials, order.Gwei, order.Own))
+	}
+	return notes.AddOrders(digests)
+}
+
+// mayFund reports whether the guardian has ordered a generated key, or else this folder has. A request has only its own
+// keys, and no other command has those, so that no deposit is handed out in two ways.
+func (c *command) mayFund(v *validator) bool {
+	if !v.ByDelegate() {
+		return c.options.request == ""
+	}
+	key := mandate.NewKey{ValidatorID: v.ValidatorID, Members: survey.Intended(v)}
+	if first := v.Generation(0); first != nil {
+		key.Members = first.Members
+	}
+	own := c.State().OwnPoliciesFrom(v.ValidatorID, 0)[0].Own
+	notes, err := c.notes()
+	return err == nil && notes.Ordered(c.orderDigest(key, v.Credentials, v.Gwei, own))
+}
+
+// checkPlanIsOurs fails if a delegated key has ordered some of the plan's validators, and not from this folder.
+func (c *command) checkPlanIsOurs() error {
+	for _, key := range c.planned {
+		if v := c.State().Validator(key.ValidatorID); v != nil && !c.mayFund(v) {
+			return fmt.Errorf("the delegated key %v has ordered some of the planned validators from another folder, "+
+				"so they get no deposits here. If that folder is none of yours, run `splitkey pool hot-key`", v.CreatedBy)
+		}
+	}
+	return nil
+}
+
+// abandonedKeys returns the ids of those of some validators that a revoked key has created, and of whose deposit neither
+// this folder nor a member knows.
+func (c *command) abandonedKeys(validators []*validator) (abandoned []manifest.Digest, _ error) {
+	validators = filter(validators, func(v *validator) bool {
+		return v.ByDelegate() && c.State().Revoked(v.CreatedBy) && len(v.Generations) == 1 && v.Open == nil && v.HasSeats()
+	})
+	if len(validators) == 0 {
+		return nil, nil
+	}
+	if err := c.openLedger(); err != nil {
+		return nil, err
+	}
+	keys, err := c.surveyed(filter(validators, func(v *validator) bool { return !c.ledger.MayBeWritten(v.PublicKey) }))
+	for _, k := range keys {
+		if holders, shareless := k.Holders(0); !k.IsOnChain() && holders+shareless >= survey.Threshold(k.Members()) {
+			abandoned = append(abandoned, k.ValidatorID)
+		}
+	}
+	return abandoned, err
+}
+
+// WithinDelegation returns the pool and the options for a plan that the folder's delegated key can order: with the
+// payee's fee recipient, and on listed operators. With an error that says why it cannot, it returns both as they are.
+func (p *Pool) WithinDelegation(count int, options planner.ValidatorOptions) (*Pool, planner.ValidatorOptions, error) {
+	d, fitted := p.OwnDelegation(), options
+	if d == nil {
+		return p, options, ErrNoDelegatedKey
+	}
+	withdrawal := cmp.Or(options.Withdrawal, p.Definition().Withdrawal)
+	payee, _ := d.Payee(withdrawal)
+	fitted.FeeRecipient = cmp.Or(options.FeeRecipient, payee.FeeRecipient)
+	if err := cmp.Or(d.CheckTime(time.Now()), d.CheckCreation(withdrawal, fitted.OwnPolicy, count)); err != nil {
+		return p, options, err
+	}
+	within := p.options
+	for id := range p.State().Operators {
+		if !slices.Contains(d.Operators, id) {
+			within.LeftOut = append(slices.Clip(within.LeftOut), id)
+		}
+	}
+	return p.With(within), fitted, nil
+}
+
+// ErrNoDelegatedKey says that none of the folder's keys has a delegation.
+var ErrNoDelegatedKey = errors.New("this folder has no key with a delegation: the guardian gives one with `splitkey pool delegate`")
+
+// Request is an order for new validators that has a name. The validators' ids follow from that name, so the log itself
+// refuses to make them twice, whatever a folder has lost.
+type Request struct {
+	Name  string
+	Count int
+	Size  int // of the committees; zero for the least that the delegation allows
+	planner.ValidatorOptions
+}
+
+func (r Request) validatorIDs(pool manifest.Digest) (ids []manifest.Digest) {
+	for i := range r.Count {
+		ids = append(ids, sha256.Sum256(fmt.Appendf(nil, "splitkey request\x00%x %d %s", pool[:], i, r.Name)))
+	}
+	return ids
+}
+
+// ErrOrderedElsewhere says that the log has a request's validators, and the folder's store does not know the request.
+var ErrOrderedElsewhere = errors.New("the log has this request's validators, but this folder has not ordered them, " +
+	"or has lost its store. Their deposits may have been handed out before, so none is written")
+
+// CreateOnce has the folder's delegated key order a request's validators, makes them, and returns all of their deposits.
+// Any repeat goes on where the last call stopped, and returns the same deposits. It touches no plan and no other request.
+// The outcome is nil if it came to no dealing.
+func (p *Pool) CreateOnce(ctx context.Context, r Request) ([]deposit.Data, *report.Outcome, error) {
+	c, err := p.With(Options{request: r.Name}).beginUnattended(ctx)
+	if err == nil {
+		err = cmp.Or(c.findFunded(), p.checkTakesDeposits(ctx), c.openLedger())
+	}
+	if err == nil {
+		err = c.order(func() ([]mandate.Order, error) { return c.planRequest(r) })
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	ids, runner := r.validatorIDs(p.State().Pool), c.newRunner()
+	outcome, err := c.finish(runner, c.create(runner, filter(c.current(ids), (*validator).HasSeats)))
+	outcome.FailWithoutDeposit()
+	if err = cmp.Or(err, outcome.Err()); err != nil {
+		return nil, outcome, err
+	}
+	var messages []deposit.Message
+	for _, v := range filter(c.current(ids), func(v *validator) bool { return v.HasSeats() && c.mayFund(v) }) {
+		messages = append(messages, deposit.Message{PublicKey: v.PublicKey, Credentials: v.Credentials, Gwei: v.Gwei})
+	}
+	if len(messages) < r.Count {
+		return nil, outcome, fmt.Errorf("%d of the validators were withdrawn or given up", r.Count-len(messages))
+	}
+	found, err := c.ledger.Find(messages)
+	return found, outcome, err
+}
+
+// planRequest returns the order for those of a request's validators that the log lacks.
+func (c *command) planRequest(r Request) ([]mandate.Order, error) {
+	ids := r.validatorIDs(c.State().Pool)
+	if logged := c.current(ids); len(filter(logged, c.mayFund)) < len(logged) {
+		return nil, ErrOrderedElsewhere
+	}
+	if ids = filter(ids, func(id manifest.Digest) bool { return c.State().Validator(id) == nil }); len(ids) == 0 {
+		return nil, nil
+	}
+	within, options, err := c.WithinDelegation(len(ids), r.ValidatorOptions)
+	if err == nil {
+		err = c.noteCustomer(options.Customer, ids)
+	}
+	if err != nil {
+		return nil, err
+	}
+	least := max(int(c.OwnDelegation().LeastSize), 4)
+	size := cmp.Or(r.Size, (least+1)/3*3+1) // the next 3f+1
+	c.rollCall()                            // a DKG needs every member, and nobody is here to choose others
+	return c.linked(func() ([]mandate.Order, error) {
+		pool := c.planner().Excluding(within.options.LeftOut...).Excluding(slices.Collect(maps.Keys(c.silent))...)
+		committees, err := pool.Choose(slices.Repeat([]int{size}, len(ids)), nil)
+		if err != nil {
+			return nil, fmt.Errorf("%w (the delegation leaves out %d operators, and %d do not answer)", err, len(within.options.LeftOut), len(c.silent))
+		}
+		order, err := pool.Terms(options)
+		for i, members := range committees {
+			order.Keys = append(order.Keys, mandate.NewKey{ValidatorID: ids[i], Members: members})
+		}
+		return []mandate.Order{{Create: &order}}, err
+	})
+}

@@ -1,0 +1,58 @@
+package folder
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+const (
+	delegateKind = "delegated"
+	jobsKind     = "jobs"
+)
+
+// DelegatedKeyFile names the vault of a delegated key. The folder's password opens it.
+func DelegatedKeyFile(key manifest.Key) string { return fmt.Sprintf("delegate.%x.vault", key[:8]) }
+
+// MakeDelegatedKey stores a new key before any mandate names it.
+func (f *Folder) MakeDelegatedKey() (manifest.Key, error) {
+	key := newKey()
+	_, err := keepKey(key, f.Path(DelegatedKeyFile(manifest.KeyOf(key))), delegateKind, f.access.Password, f.access.Cost)
+	return manifest.KeyOf(key), err
+}
+
+// HasDelegatedKey reports whether the folder has a vault for a key. It needs no password.
+func (f *Folder) HasDelegatedKey(key manifest.Key) bool { return exists(f.Path(DelegatedKeyFile(key))) }
+
+// DelegatedKey opens that vault.
+func (f *Folder) DelegatedKey(public manifest.Key) (ed25519.PrivateKey, error) {
+	path := f.Path(DelegatedKeyFile(public))
+	key, err := loadKey(path, delegateKind, f.access.Password)
+	if err == nil && !isKey(key, public) {
+		return nil, fmt.Errorf("%s holds another key than %v", path, public)
+	}
+	return key, err
+}
+
+// AddOrders notes what this folder's delegated key is about to order: validator ids, which then count as Planned,
+// and digests of their terms.
+func (n *Notes) AddOrders(digests []manifest.Digest) error {
+	for _, digest := range digests {
+		n.plans[digest] = true
+	}
+	return n.save()
+}
+
+// Ordered reports whether AddOrders has noted a digest.
+func (n *Notes) Ordered(digest manifest.Digest) bool { return n.plans[digest] }
+
+// JobsSecret returns the secret in a vault, which it makes if there is none. The API encrypts its jobs with that.
+func JobsSecret(path string, password vault.Password, cost vault.Cost) ([]byte, error) {
+	key, err := keepKey(newKey(), path, jobsKind, password, cost)
+	if err != nil {
+		return nil, err
+	}
+	return key.Seed(), nil
+}
