@@ -161,6 +161,9 @@ func TestTally(t *testing.T) {
 		required = append(required, caseCommitteeRestored, caseStraggler, caseHandoverDelayed, caseHistoryExported)
 		required = slices.Concat(required, chainCases, thiefsCases(), edgeCases, twoPoolsCases)
 	}
+	if last >= firstDelegatedSeed {
+		required = delegatesCases()
+	}
 	for _, name := range required {
 		if counts[name] == 0 {
 			t.Errorf("this case never came up: %s", name)

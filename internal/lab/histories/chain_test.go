@@ -61,7 +61,7 @@ func (w *world) harmExecutionNode(o *operator, d dice) {
 func (o *operator) setExecutionFault(fault ledger.Fault) {
 	w := o.w
 	w.setFault(o.record.ID, fault)
-	o.readsBadly = true
+	o.readsBadly, o.wasOnFork = true, o.wasOnFork || fault.ForkAfter != 0
 	w.tell("%v's execution node has the fault %+v", o, fault)
 	w.cameUp(caseExecutionNode)
 	if fault.Finalizes {

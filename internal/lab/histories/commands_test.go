@@ -39,6 +39,8 @@ type task struct {
 	name string
 	do   func(context.Context, *coordinator.Pool) (*report.Outcome, error)
 	aim  *aim // nil if only the promises on keys judge it
+
+	offline bool // it runs with no guardian key
 }
 
 // taskKinds draws each kind of task as often as it is listed.
@@ -89,6 +91,10 @@ func (w *world) drawTask(kind string, d dice) task {
 		return newHotKey
 	case "cancel":
 		return w.cancellation(manifest.Digest(d.noise(32)))
+	case "request":
+		return request(pick(d, requestNames...), size, "")
+	case "revoke":
+		return revoke
 	case "vouch":
 		return vouch
 	}
@@ -285,7 +291,7 @@ func (c *command) run() error {
 		})
 		return err
 	}
-	if !c.copy.stolen {
+	if !c.copy.stolen && !c.offline {
 		check(p.UnlockGuardian(w.guardianFile(), password))
 	}
 	p.Beacon = c.node
@@ -320,6 +326,7 @@ func (c *command) run() error {
 		c.copy.busy = false
 		w.look()
 		c.checkDeposits(outcome)
+		c.checkFundsNoThief(folder)
 		if c.crashed {
 			return
 		}

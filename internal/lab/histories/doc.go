@@ -22,6 +22,9 @@
 //  6. A move or an import that succeeds is final and handed over. A deposit is written only for a final sharing that every
 //     member has stored. [not done]
 //  7. What an operator has as final is what the chain's final records fold to, unless its node has lied. [two logs]
+//  8. A thief of the hot key and a delegated key stays within the delegation's terms, gets nothing after its end, and gets
+//     no deposit into the staker's folders. An honest member signs only exits that the final log names, unless its node
+//     has lied. [overstepped]
 //
 // TestHistoriesOfLeaving draws stops and freeings too, with one beacon node that shows every validator as paid out.
 // There an owner with an exported history counts as a committee. A member may erase a key only after its stop, or if
@@ -38,6 +41,8 @@
 //
 // From seed 1,000,001 to 2,000,000 the pool also has an auto-replace policy, an auto-replacer and a thief of the hot key.
 // `make rule-histories` runs those.
+//
+// From seed 900,000,001 a thief has a delegated key too (delegate_test.go). `make delegate-histories` runs those.
 //
 // The operators have no engine, so a history shows who may sign and not who does. Package lab/virtual tests commands
 // beside duties.

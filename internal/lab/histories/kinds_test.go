@@ -16,6 +16,9 @@ func kindOf(seed uint64) kind {
 	if seed < firstMixedSeed {
 		return kind{runHistory, seed >= firstRuledSeed}
 	}
+	if seed >= firstDelegatedSeed {
+		return kind{run: runDelegatedHistory}
+	}
 	oldDisks := kind{run: runOldDisksHistory}
 	turns := []kind{
 		oldDisks, {run: runHistory}, {run: runEdgeHistory}, {run: runImportHistory}, {run: runThiefHistory},

@@ -56,6 +56,7 @@ func (w *world) readLog() {
 		}
 		w.tell("record %d: %s", after.Records, outcome.Entry.Summary())
 		w.checkRule(before, after, outcome.Entry)
+		w.checkDelegate(record, outcome.Entry)
 		w.mimic(record, outcome.Entry)
 	}
 	before := l.sharings

@@ -37,8 +37,9 @@ type operator struct {
 	identity   ed25519.PrivateKey
 	cheat      bool
 	node       *beaconNode
-	deceivable bool         // its execution node may lie, or show a busy fork
-	liedTo     bool         // its execution node has at some time called a fork final
+	deceivable bool // its execution node may lie, or show a busy fork
+	liedTo     bool // its execution node has at some time called a fork final
+	wasOnFork  bool
 	readsBadly bool         // its execution node has a fault
 	clock      atomic.Int64 // how far it is ahead, as a time.Duration
 

@@ -129,6 +129,8 @@ func (x *wire) carryOne() error {
 			handedOver = x.noteHandovers(request, response)
 		} else if !x.process.cheat && request.Step == keyapi.Accuse.Name {
 			w.checkAccusations(x.process, request, response)
+		} else if !x.process.cheat && request.Step == keyapi.Exit.Name && x.copy.stolen {
+			w.checkThiefsExits(x.process, request, response)
 		}
 		if x.copy != nil && x.copy.stolen && request.Step == keyapi.ProveSwitch.Name && response.Results[0].Refusal == "" {
 			w.cameUp(caseThiefSwitches)

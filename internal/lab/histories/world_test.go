@@ -74,6 +74,7 @@ type world struct {
 	leaving     leavingWatch
 	rule        ruleWatch
 	thief       thiefWatch
+	delegate    delegateWatch
 	doneImports []doneImport
 	straggler   id // the member that is cut off from all news, or zero
 	victim      id // the operator that was last made to look dead
