@@ -61,4 +61,6 @@ Jobs run one at a time, because a command holds the folder until finality. That 
 ## Checks
 
 - `model/chainlog/delegation.go`: 573,525 states, and 17 controls that each break a property.
+- `make delegate-histories HISTORIES=120`: none failed. The thief got exits in 116, and in 98 it asked a member with a faulty node after the end.
+- `deploy/examples/pool-life.sh` passes with real processes in 133 s, through a kill of the service during a job.
 - The mutants `delegate-*` and `api-*` are each caught, seven of them by the histories.
