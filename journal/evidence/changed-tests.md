@@ -1430,3 +1430,26 @@ No check, limit or seed has changed. A second reader found this **as strict**: e
 | `TestTheReadmeListsExactlyTheMarkedBugs` | It is `TestTheLimitsListExactlyTheMarkedBugs`, and reads `docs/limits.md` | The known issues have moved there |
 | `TestAnInitThatWasKilledCanBeFinished` | After the loss of `record.json`, the same `init` must now succeed and write the same record. The old refusal is still checked, with another capacity | A command must be safe to repeat |
 | `TestInitRefusesWhatWouldBeRegretted` | The same `pool init` must now succeed. Another delay, guardian or password must fail | Likewise |
+
+## A second reading of scenarios, and of three tests that were wrong
+
+| Test | Verdict against `943b0e31` |
+|---|---|
+| `bench/witnesses-away.yaml` | As strict. Only its comment has changed |
+| `gloas.yaml`, `take-fees.yaml` | **Looser, and restored.** No client's dialect keeps a first payload vote, or answers 410 to fee recipients. Their tests now run on the lab's three dialects too, and pass |
+| `split-payloads.yaml` | The same loss, but no test runs it. By hand, it landed 920 of 920 payload votes on either set of dialects |
+| `rebalance.yaml` | **Looser, and restored.** 99.9% of five times the slots allowed five times the misses. The judge again allows 0.1% of two epochs' duties |
+| `rebalance-small.yaml` | As strict in misses: none is allowed. Its moves have more time, which waiting for finality takes |
+| `replace.yaml` | As strict, since its limits count from the operator's return |
+| `an_old_version` | As strict: the same fault and the same checks |
+| The contracts' twin; `requests-and-izar.sh` | Both are newer than that release, and no check has changed. The script's wait has grown by just the fork's delay |
+| `TestAgreementHoldsWhicheverMembersMark` | Newer too. Its last change only adds a kind of member |
+
+These changes have had no second reader:
+
+| Test | Change |
+|---|---|
+| `make old-disks` | `izar-short.yaml` gets dealt keys. It had failed, since only `devnet run` holds its ceremonies |
+| `bench/restarts.sh` | The worker form leaves alone the kills that cannot spare a keeper. `TPM_SHARE` is for scenarios with moves |
+| The samples of the paged vault, and of `show-izar-key` | Written anew. No release has those formats |
+| `takeover_test.go` in `lab/released` | Two stretches became shared helpers. No check has changed |
