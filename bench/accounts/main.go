@@ -23,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/earner"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/income"
 )
 
@@ -102,6 +103,22 @@ func run(ctx context.Context, dir string, o earner.Options) error {
 			if err := p.timeReport(ctx, by); err != nil {
 				return err
 			}
+		}
+	}
+	return p.timeBackdating(ctx)
+}
+
+// timeBackdating gives each validator a new customer from one of some past epochs, and times the next two reports.
+func (p *payer) timeBackdating(ctx context.Context) error {
+	for _, dates := range []int{1, 12, 365} {
+		fmt.Printf("all customers backdated, to %d dates:\n", dates)
+		for position := range p.Roll.Validators {
+			v := &p.Roll.Validators[position]
+			from := p.span.From + duty.Epoch(p.span.Len()*int64(position%dates+1)/int64(dates+1))
+			v.Customers = customers.Book{v.ID: {Terms: v.Customers}}.With(v.ID, customers.Term{From: from, Name: fmt.Sprint("heir ", dates)})
+		}
+		if err := cmp.Or(p.timeReport(ctx, accounts.ByCustomer), p.timeReport(ctx, accounts.ByCustomer)); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -86,6 +88,22 @@ func (p Past) Accounts(ctx context.Context, slot duty.Slot, indices []duty.Valid
 		}
 	}
 	return all, nil
+}
+
+// Validators looks keys up in the state of a slot, and leaves out those that it lacks.
+func (p Past) Validators(ctx context.Context, slot duty.Slot, keys []tbls.PublicKey) (map[tbls.PublicKey]ValidatorState, error) {
+	if err := p.client.admit(ctx, p.node); err != nil {
+		return nil, err
+	}
+	known := map[tbls.PublicKey]ValidatorState{}
+	for chunk := range slices.Chunk(keys, idsAtOnce) {
+		found, err := p.client.lookUpAt(ctx, p.node, fmt.Sprint(slot), chunk, nil)
+		if err != nil {
+			return nil, markNoHistory(err)
+		}
+		maps.Copy(known, found)
+	}
+	return known, nil
 }
 
 // SlashingTerms are the constants of a slashing's penalties.

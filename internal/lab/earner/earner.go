@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
@@ -107,7 +108,9 @@ func (p *Pool) Draft(context.Context, []duty.ValidatorIndex) error { return p.Do
 func (p *Pool) Forget(duty.Epoch) {}
 
 // Listings implements [accounts.Chain].
-func (p *Pool) Listings(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]accounts.Listing, error) {
+func (p *Pool) Listings(
+	context.Context, []tbls.PublicKey, map[tbls.PublicKey]xmss.PublicKey,
+) (map[tbls.PublicKey]accounts.Listing, error) {
 	return p.listings, p.Down
 }
 

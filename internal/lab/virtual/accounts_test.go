@@ -2,8 +2,13 @@ package virtual_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -140,6 +145,60 @@ func TestAccountsOfAnImportedKeyHaveJustTheEpochsInWhichThePoolSigned(t *testing
 			if row.Figures[accounts.AttestationsDue] != landed+missed || row.Figures.Missed() != missed {
 				n.T.Errorf("validator %d has landed %d attestations, and has the figures %v", *row.Index, landed, row.Figures)
 			}
+		}
+	})
+}
+
+func TestAccountsFindOrNameAValidatorThatIzarHasRenamed(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Allow: []audit.Rule{audit.Liveness}, Scenario: `{validators: 2, slots: 40, slots_per_epoch: 4,
+  gloas_epoch: 0, heze_epoch: 0, izar_epoch: 2, proposal_share: 0}`}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(30)
+		must(0, os.Remove(must(filepath.Glob(filepath.Join(n.Pool.Dir, "izar", "*.certificate")))[0]))
+		query := accounts.Query{By: accounts.ByValidator, From: new(epochAt(n, 0)), To: new(epochAt(n, 12))}
+		expect := func(when string, want error) {
+			p, node := n.Pool.Onlooker()
+			defer func() { must(0, p.Close()) }()
+			keeper := accounts.Open(n.T.TempDir(), p, node)
+			must(0, keeper.Learn(must(p.Look(n.T.Context()))))
+			if r, err := keeper.Report(n.T.Context(), query); !errors.Is(err, want) {
+				n.T.Errorf("%s the report gives %v, want %v", when, err, want)
+			} else if err == nil && (r.Err() != nil || len(r.Rows) != 2) {
+				n.T.Errorf("%s the report has %d rows: %v", when, len(r.Rows), r.Err())
+			}
+		}
+		dropOldNames := func() (undo func()) {
+			return n.Pool.Node.Use(virtual.On("/fork", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+				if strings.HasSuffix(r.URL.Path, fmt.Sprintf("/%d/fork", n.Slot(7))) {
+					next = http.NotFoundHandler()
+				}
+				next.ServeHTTP(w, r)
+			}))
+		}
+		undo := dropOldNames()
+		expect("by the members' word", nil)
+		killAll(n, 1, 2, 3, 4)
+		expect("with nobody to ask", accounts.ErrUnnamed)
+		undo()
+		expect("by the last state before Izar", nil)
+	})
+}
+
+func TestAccountsBookAgainTheEpochsOfAValidatorThatANodeLeftOut(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "{validators: 3, slots_per_epoch: 4, slots: 28, proposal_share: 0}"}, func(n *virtual.Network) {
+		n.RunTo(26)
+		dir, query := n.T.TempDir(), accounts.Query{By: accounts.ByValidator, From: new(epochAt(n, 0)), To: new(epochAt(n, 4))}
+		remove := n.Pool.Node.Use(virtual.Edit("/validators", func(answer virtual.Object) {
+			answer["data"] = slices.DeleteFunc(answer["data"].([]any), func(v any) bool { return v.(map[string]any)["index"] == "2" })
+		}))
+		if r := reportAccounts(n, dir, query); len(r.Rows) != 2 {
+			n.T.Fatalf("a key that the node does not list should pass for one with no deposit: %+v", r)
+		}
+		remove()
+		if r := reportAccounts(n, dir, query); r.Err() != nil || len(r.Rows) != 3 {
+			n.T.Errorf("once the node is well, there are %d rows: %v", len(r.Rows), r.Err())
 		}
 	})
 }

@@ -19,10 +19,13 @@ type holding struct {
 func (p *pass) readEpoch(ctx context.Context, epoch duty.Epoch, stopped causes) (_ *sheet, err error) {
 	held := make([]holding, len(p.roll.Validators))
 	positions := make(map[duty.ValidatorIndex]int, len(p.register.listings))
+	idle := unlisted{}
 	for position := range held {
 		listing, isListed := p.register.listings[position]
 		if generation, isHeld := p.roll.Validators[position].heldIn(epoch); isHeld && isListed && listing.Activation <= epoch {
 			held[position].generation, positions[listing.Index] = generation, position
+		} else if isHeld && !isListed {
+			idle[position] = epoch
 		}
 	}
 	read := &income.Epoch{Epoch: epoch}
@@ -45,6 +48,7 @@ func (p *pass) readEpoch(ctx context.Context, epoch duty.Epoch, stopped causes) 
 			}
 		}
 	})
+	fresh.Unlisted = idle.runs()
 	return fresh, err
 }
 

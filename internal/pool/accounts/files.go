@@ -36,9 +36,11 @@ func readFile[T any](path string, format codec.Format[T]) (*T, error) {
 	return value, nil
 }
 
-// isLost reports whether a file is absent or damaged. Only such a file may be written again: one of a later release, of
-// another pool or of another user stays as it is.
-func isLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) }
+// isLost reports whether a file is absent, damaged or partial. Only such a file may be written again: one of a later
+// release, of another pool or of another user stays as it is.
+func isLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, errPartial)
+}
 
 func errOtherPool(path string) error {
 	return fmt.Errorf("%s belongs to another pool's accounts: name this pool's with --accounts", path)

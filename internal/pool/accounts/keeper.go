@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -38,7 +39,7 @@ type Keeper struct {
 
 // NewKeeper returns a Keeper. It touches no file yet.
 func NewKeeper(dir string, pool manifest.Digest, chain Chain) *Keeper {
-	return &Keeper{store: store{dir, pool}, chain: chain}
+	return &Keeper{store: store{dir, pool, map[int]Listing{}}, chain: chain}
 }
 
 // pass is one attempt to book what is missing, by one roll.
@@ -66,9 +67,12 @@ func (k *Keeper) beginPass(ctx context.Context) (_ *pass, err error) {
 	}
 	limited, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var hasMoved bool
-	if hasMoved, p.unreachable = k.register.advance(limited, k.chain, p.roll); hasMoved {
+	var made progress
+	if made, p.unreachable = k.register.advance(limited, k.chain, p.roll); made.hasChanged {
 		_ = k.store.saveRegister(k.register) // a folder that we may only read still gives reports
+	}
+	if made.hasLatecomer {
+		k.life.checked = time.Time{}
 	}
 	p.first, p.until = k.register.first(p.roll), k.register.until
 	return p, ctx.Err()
@@ -129,8 +133,9 @@ func (p *pass) book(ctx context.Context, epoch duty.Epoch) error {
 	if err != nil {
 		return err
 	}
-	if _, err := p.store.read(Span{epoch, epoch}); !isLost(err) {
-		return err
+	_, lost := p.store.read(Span{epoch, epoch})
+	if !isLost(lost) {
+		return lost
 	}
 	if isRestored, err := p.store.restore(ctx, epoch, p.first); isRestored || err != nil {
 		return err
@@ -154,6 +159,9 @@ func (p *pass) book(ctx context.Context, epoch duty.Epoch) error {
 	if err != nil {
 		if _, lacking := p.store.read(Span{epoch, epoch}); lacking == nil {
 			return nil // another process has booked it meanwhile, and taken its draft away
+		}
+		if errors.Is(lost, errPartial) {
+			return fmt.Errorf("%w; %w", lost, err)
 		}
 		return err
 	}

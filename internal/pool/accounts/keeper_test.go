@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,10 +14,13 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
 	"github.com/splitkey/splitkey/internal/pool/customers"
+	"github.com/splitkey/splitkey/internal/pool/income"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -52,23 +56,91 @@ func TestCustomersCanBeCorrectedLongAfterwards(t *testing.T) {
 	}
 }
 
-// renamed is a chain that lists its validators under keys that the folder lacks.
-type renamed struct{ accounts.Chain }
+// lacking is a chain that does not list one key, and may say that Izar has come.
+type lacking struct {
+	accounts.Chain
+	key tbls.PublicKey
+	err error
+}
 
-func (renamed) Listings(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]accounts.Listing, error) {
-	return nil, accounts.ErrUnnamed
+func (l *lacking) Listings(
+	ctx context.Context, keys []tbls.PublicKey, _ map[tbls.PublicKey]xmss.PublicKey,
+) (map[tbls.PublicKey]accounts.Listing, error) {
+	found, _ := l.Chain.Listings(ctx, keys, nil)
+	found = maps.Clone(found)
+	delete(found, l.key)
+	return found, l.err
+}
+
+func (b books) keeperOn(chain accounts.Chain) *accounts.Keeper {
+	k := accounts.NewKeeper(b.dir, [32]byte{byte(b.Seed)}, chain)
+	k.SetRoll(b.Roll)
+	return k
 }
 
 func TestValidatorsThatCannotBeFoundAreNotBookedAsIdle(t *testing.T) {
 	b := newBooks(t, 0, 3)
-	for _, want := range []error{accounts.ErrUnnamed, nil} {
-		k := accounts.NewKeeper(b.dir, [32]byte{byte(b.Seed)}, renamed{b.Pool})
-		k.SetRoll(b.Roll)
-		if err := k.CatchUp(t.Context()); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v", err, want)
+	var names map[tbls.PublicKey]xmss.PublicKey
+	b.Roll.IzarKeys = func(context.Context, []manifest.Digest) map[tbls.PublicKey]xmss.PublicKey { return names }
+	chain := &lacking{b.Pool, b.Roll.Validators[0].PublicKey, accounts.ErrUnnamed}
+	expect := func(when string, want error) {
+		_, err := b.keeperOn(chain).Report(t.Context(), accounts.Query{By: accounts.ByCustomer, To: new(duty.Epoch(2))})
+		if !errors.Is(err, want) || b.Down == nil && !errors.Is(b.keeperOn(chain).CatchUp(t.Context()), want) {
+			t.Errorf("%s: got %v, want %v", when, err, want)
 		}
-		b.check(0, b.Until-1) // after which the register has them
-		b.Until++
+	}
+	expect("with no register", accounts.ErrUnnamed)
+	expect("with a register of the others", accounts.ErrUnnamed)
+	b.Down = errors.New("no node")
+	expect("with no node", accounts.ErrUnnamed)
+	b.Down = nil
+	b.check(0, 2)
+	b.Until++
+	expect("once the register has it", nil)
+
+	b.dir, names = t.TempDir(), map[tbls.PublicKey]xmss.PublicKey{chain.key: {}}
+	expect("if it has no leanXMSS key", nil)
+	names = nil
+	expect("and its members are gone since", nil)
+}
+
+func TestEpochsThatLackAValidatorAreGapsUntilTheyAreBookedAgain(t *testing.T) {
+	b := newBooks(t, 240, 262)
+	b.Roll.Validators[0].Customers = []customers.Term{{Name: "first"}, {From: 250, Name: "second"}}
+	chain := &lacking{Chain: b.Pool, key: b.Roll.Validators[0].PublicKey}
+	k := b.keeperOn(chain)
+	b.ok(k.CatchUp(t.Context()))
+	b.ok(os.Remove(filepath.Join(b.dir, "epochs/0/252")))
+	b.ok(b.keeperOn(chain).CatchUp(t.Context())) // from the sums, and so as partial as they are
+
+	chain.key, b.Until, b.Pruned = tbls.PublicKey{}, 263, 258
+	err := k.CatchUp(t.Context())
+	if gaps := b.report(accounts.ByCustomer, 0, 262).Gaps; err == nil || accounts.Missing(gaps) != int64(258-b.Activation(0)) {
+		t.Errorf("the service says %v, and a report has the gaps %v", err, gaps)
+	}
+	b.Until, b.Pruned = 264, 0
+	b.ok(k.CatchUp(t.Context()))
+	b.Down = errors.New("no node")
+	b.check(0, 263)
+	if total := k.Overview(0, 0).Total; total.Figures != b.report(accounts.ByCustomer, 0, 263).Total.Figures {
+		t.Errorf("the overview has %s", b.json(total))
+	}
+}
+
+// hasty is a chain whose last final epoch waits for a withheld bid.
+type hasty struct{ accounts.Chain }
+
+func (h hasty) Unsettled(ctx context.Context) (duty.Epoch, error) {
+	first, err := h.Chain.Unsettled(ctx)
+	return first + 1, err
+}
+
+func TestAnEpochThatIsNotFinalIsNoFailure(t *testing.T) {
+	b := newBooks(t, 0, 3)
+	k := b.keeperOn(hasty{b.Pool})
+	b.ok(k.CatchUp(t.Context()))
+	if gaps := k.Overview(0, 0).Gaps; len(gaps) != 1 || gaps[0].Detail != income.ErrUnsettled.Error() {
+		t.Errorf("the gaps are %v", gaps)
 	}
 }
 

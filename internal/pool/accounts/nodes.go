@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
@@ -23,8 +25,9 @@ type Chain interface {
 	Draft(context.Context, []duty.ValidatorIndex) error
 	Read(context.Context, duty.Epoch, Asked) (*income.Epoch, error)
 	Forget(duty.Epoch)
-	// Listings leaves out the keys that the chain does not know. It returns the others with ErrUnnamed too.
-	Listings(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]Listing, error)
+	// Listings leaves out the keys that the chain does not know. Since Izar, it then returns the others with ErrUnnamed.
+	// izarKeys has further names under which the chain may know them.
+	Listings(ctx context.Context, keys []tbls.PublicKey, izarKeys map[tbls.PublicKey]xmss.PublicKey) (map[tbls.PublicKey]Listing, error)
 }
 
 // Asked are the validators whose income is wanted.
@@ -46,13 +49,13 @@ func Open(dir string, p *coordinator.Pool, node *beacon.Client) *Keeper {
 		executions = slices.Insert(executions, 0, p.Execution) // it has answered
 	}
 	reader := income.Reader{Node: node, Executions: executions}
-	return NewKeeper(dir, p.State().Pool, &nodes{reader, filepath.Join(dir, "drafts"), p.IzarKeys})
+	return NewKeeper(dir, p.State().Pool, &nodes{reader, filepath.Join(dir, "drafts"), map[tbls.PublicKey]*beacon.ValidatorState{}})
 }
 
 type nodes struct {
 	income.Reader
-	draftsDir string
-	izarKeys  beacon.IzarKeys
+	draftsDir  string
+	beforeIzar map[tbls.PublicKey]*beacon.ValidatorState // the keys that we have asked about; nil if one was not found
 }
 
 // Unsettled is the first call of each pass, and no other follows its failure.
@@ -93,10 +96,28 @@ func (n *nodes) checkWhole(ctx context.Context, read *income.Epoch, indices []du
 	return nil
 }
 
-func (n *nodes) Listings(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]Listing, error) {
+func (n *nodes) Listings(
+	ctx context.Context, keys []tbls.PublicKey, izarKeys map[tbls.PublicKey]xmss.PublicKey,
+) (map[tbls.PublicKey]Listing, error) {
+	if izarKeys != nil {
+		n.Node.UseHeldIzarKeys(func(key tbls.PublicKey) *xmss.PublicKey {
+			if name := izarKeys[key]; name != (xmss.PublicKey{}) {
+				return &name
+			}
+			return nil
+		})
+	}
 	found, err := n.Node.Validators(ctx, keys)
 	if err != nil {
 		return nil, err
+	}
+	chain, err := n.Node.Chain(ctx)
+	if err != nil {
+		return nil, err
+	}
+	izar, hasCome := izarSince(chain)
+	if hasCome && izar > 0 {
+		n.addFromBeforeIzar(ctx, chain.FirstSlot(izar)-1, keys, found)
 	}
 	keyOf := make(map[duty.ValidatorIndex]tbls.PublicKey, len(found))
 	indices := make([]duty.ValidatorIndex, 0, len(found))
@@ -117,26 +138,49 @@ func (n *nodes) Listings(ctx context.Context, keys []tbls.PublicKey) (map[tbls.P
 	if len(listings) != len(found) {
 		return nil, fmt.Errorf("the beacon node gave %d of %d validators' accounts", len(listings), len(found))
 	}
-	if len(listings) < len(keys) {
-		err = n.checkNames(ctx)
+	if hasCome && len(listings) < len(keys) {
+		return listings, ErrUnnamed
 	}
-	return listings, err
+	return listings, nil
 }
 
-// ErrUnnamed says that validators may be on the chain under keys that we do not know.
-var ErrUnnamed = errors.New("since Izar the chain lists validators by their leanXMSS keys, and this folder has none of those")
-
-func (n *nodes) checkNames(ctx context.Context) error {
-	chain, err := n.Node.Chain(ctx)
-	if err != nil {
-		return err
-	}
+// izarSince returns Izar's first epoch, if that has come.
+func izarSince(chain *duty.Chain) (first duty.Epoch, hasCome bool) {
 	slot, _ := chain.SlotAt(time.Now())
-	if rules := chain.RulesAt(slot); rules == nil || !rules.HashBased {
-		return nil
+	present := chain.EpochOf(slot)
+	first = duty.Epoch(sort.Search(int(present)+1, func(epoch int) bool {
+		rules := chain.RulesIn(duty.Epoch(epoch))
+		return rules != nil && rules.HashBased
+	}))
+	return first, first <= present
+}
+
+// addFromBeforeIzar looks for the keys that are not found yet in the last state that lists BLS keys. Most nodes have
+// pruned it, and the others take long to load it. So we ask about each key once, and a failure only leaves it unfound.
+func (n *nodes) addFromBeforeIzar(
+	ctx context.Context, slot duty.Slot, keys []tbls.PublicKey, found map[tbls.PublicKey]beacon.ValidatorState,
+) {
+	ctx, cancel := context.WithTimeout(ctx, patience/4)
+	defer cancel()
+	unasked := slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool {
+		_, isFound := found[key]
+		_, isAsked := n.beforeIzar[key]
+		return isFound || isAsked
+	})
+	for _, key := range unasked {
+		n.beforeIzar[key] = nil
 	}
-	if known, err := n.izarKeys(); err != nil || len(known) == 0 {
-		return errors.Join(ErrUnnamed, err)
+	for _, past := range n.Node.Pasts() {
+		if states, err := past.Validators(ctx, slot, unasked); err == nil {
+			for key, state := range states {
+				n.beforeIzar[key] = &state
+			}
+			break
+		}
 	}
-	return nil
+	for _, key := range keys {
+		if state := n.beforeIzar[key]; state != nil {
+			found[key] = *state
+		}
+	}
 }

@@ -2,14 +2,12 @@ package accounts
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -21,14 +19,20 @@ type register struct {
 
 	awaited  map[int]Listing // those whose activation is not final: a reorganisation could still change their indices
 	lookedUp *Roll           // by which awaited was made
+
+	// Since Izar, a validator that is not found is either known to have had no deposit, or may have been renamed.
+	undeposited map[int]bool
+	unnamed     []int
 }
 
 var registerFormat = codec.Define[registerFile]("accounts register", 1)
 
 type registerFile struct {
-	Pool       manifest.Digest `codec:"1,pool_id"`
-	Until      duty.Epoch      `codec:"2,until_epoch"`
-	Validators []registered    `codec:"3,validators"`
+	Pool        manifest.Digest `codec:"1,pool_id"`
+	Until       duty.Epoch      `codec:"2,until_epoch"`
+	Validators  []registered    `codec:"3,validators"`
+	Undeposited []int           `codec:"4,undeposited"`
+	Unnamed     []int           `codec:"5,unnamed"`
 }
 
 type registered struct {
@@ -39,7 +43,7 @@ type registered struct {
 func (s store) registerPath() string { return filepath.Join(s.dir, "register") }
 
 func (s store) readRegister() (*register, error) {
-	r := &register{listings: map[int]Listing{}}
+	r := &register{listings: s.listings, undeposited: map[int]bool{}}
 	switch file, err := readFile(s.registerPath(), registerFormat); {
 	case isLost(err): // the node is asked again
 	case err != nil:
@@ -47,7 +51,10 @@ func (s store) readRegister() (*register, error) {
 	case file.Pool != s.pool:
 		return nil, errOtherPool(s.registerPath())
 	default:
-		r.until = file.Until
+		r.until, r.unnamed = file.Until, file.Unnamed
+		for _, position := range file.Undeposited {
+			r.undeposited[position] = true
+		}
 		for _, v := range file.Validators {
 			r.listings[v.Position] = v.Listing
 		}
@@ -56,43 +63,49 @@ func (s store) readRegister() (*register, error) {
 }
 
 func (s store) saveRegister(r *register) error {
-	file := registerFile{Pool: s.pool, Until: r.until}
+	file := registerFile{Pool: s.pool, Until: r.until, Undeposited: slices.Sorted(maps.Keys(r.undeposited)), Unnamed: r.unnamed}
 	for _, position := range slices.Sorted(maps.Keys(r.listings)) {
 		file.Validators = append(file.Validators, registered{position, r.listings[position]})
 	}
 	return disk.Save(s.registerPath(), withChecksum(registerFormat.Encode(&file)))
 }
 
-// advance moves the register as far as both the chain and the roll are final, and reports whether it has moved.
-func (r *register) advance(ctx context.Context, chain Chain, roll *Roll) (bool, error) {
+// progress is what an advance has done.
+type progress struct {
+	hasChanged   bool
+	hasLatecomer bool // a validator was found that had been active in epochs that may be booked
+}
+
+// advance moves the register as far as both the chain and the roll are final.
+func (r *register) advance(ctx context.Context, chain Chain, roll *Roll) (made progress, _ error) {
 	unsettled, err := chain.Unsettled(ctx)
-	until := min(unsettled, roll.Until)
-	if err != nil || until <= r.until && roll == r.lookedUp {
-		return false, err
+	until := max(r.until, min(unsettled, roll.Until))
+	if err != nil || until == r.until && roll == r.lookedUp {
+		return made, err
 	}
-	var unlisted []int
-	var keys []tbls.PublicKey
+	var sought []int
 	for position, v := range roll.Validators {
 		if _, isListed := r.listings[position]; !isListed && len(v.Tenures) > 0 {
-			unlisted, keys = append(unlisted, position), append(keys, v.PublicKey)
+			sought = append(sought, position)
 		}
 	}
-	found, err := chain.Listings(ctx, keys)
-	// A register from before Izar has the indices already, and its other keys were never deposited.
-	if err != nil && (!errors.Is(err, ErrUnnamed) || len(r.listings) == 0) {
-		return false, err
+	unnamed := r.unnamed
+	found, err := r.lookUp(ctx, chain, roll, sought)
+	if err != nil {
+		return made, err
 	}
 	r.awaited, r.lookedUp = map[int]Listing{}, roll
-	for i, position := range unlisted {
-		if listing, isFound := found[keys[i]]; isFound && listing.Activation < until {
+	for _, position := range sought {
+		if listing, isFound := found[roll.Validators[position].PublicKey]; isFound && listing.Activation < until {
 			r.listings[position] = listing
+			made.hasLatecomer = made.hasLatecomer || listing.Activation < r.until
 		} else if isFound {
 			r.awaited[position] = listing
 		}
 	}
-	hasMoved := until > r.until
-	r.until = max(r.until, until)
-	return hasMoved, nil
+	made.hasChanged = until > r.until || made.hasLatecomer || !slices.Equal(unnamed, r.unnamed)
+	r.until = until
+	return made, nil
 }
 
 // first returns the epoch before which the pool is known to have held no active validator.

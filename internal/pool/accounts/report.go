@@ -66,7 +66,7 @@ func (k *Keeper) Report(ctx context.Context, q Query) (*Report, error) {
 		return nil, err
 	}
 	span, err := p.spanOf(q)
-	if err := cmp.Or(err, p.roll.NoCustomers); err != nil {
+	if err := cmp.Or(err, p.roll.NoCustomers, p.checkNamed(span)); err != nil {
 		return nil, err
 	}
 	chain := p.roll.Chain

@@ -30,6 +30,7 @@ type Roll struct {
 	NoCustomers error      // why the customers cannot be read. That stops reports, but no booking
 
 	FeeRecipient func(*Validator, duty.Epoch) duty.Address
+	IzarKeys     coordinator.IzarKeyFinder
 }
 
 // Validator is one validator of a Roll.
@@ -111,7 +112,7 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 		return nil, cmp.Or(look.CheckCurrent(), errNoLog)
 	}
 	roll := &Roll{
-		Chain: head.Chain(), Until: until, Behind: look.CheckCurrent(),
+		Chain: head.Chain(), Until: until, Behind: look.CheckCurrent(), IzarKeys: look.IzarKeyFinder(),
 		Validators: make([]Validator, final.ValidatorIDs), Operators: map[cluster.OperatorID]string{},
 		FeeRecipient: func(v *Validator, epoch duty.Epoch) duty.Address { return head.PolicyAt(v.ID, epoch).FeeRecipient },
 	}

@@ -72,11 +72,15 @@ func (k *Keeper) CatchUp(ctx context.Context) error {
 		}
 		p, err = k.beginPass(ctx)
 	}
+	if err == nil {
+		err = p.checkNamed(Span{0, p.until})
+	}
 	if unread := k.rollProblem.Load(); unread != nil {
 		err = *unread
 	}
 	k.life.setProblem(err)
-	if gaps := k.life.gaps; err == nil && len(gaps) > 0 {
+	gaps := slices.DeleteFunc(slices.Clone(k.life.gaps), func(g Gap) bool { return g.Reason == NotFinal })
+	if err == nil && len(gaps) > 0 {
 		return fmt.Errorf("%d epochs are not booked, the latest being %v", Missing(gaps), gaps[len(gaps)-1])
 	}
 	return err
@@ -126,8 +130,8 @@ func (p *pass) catchUp(ctx context.Context) error {
 		if err := cmp.Or(ctx.Err(), p.store.seal(ctx, over)); err != nil {
 			return err
 		}
-		if isShort(over) {
-			_, _ = p.store.split(over, terms) // so that no report has to wait for it
+		if whole, err := p.store.read(over); err == nil && isShort(over) {
+			_, _ = p.store.split(whole, terms) // so that no report has to wait for it
 		}
 		tally.sealed[over] = true
 	}

@@ -25,6 +25,8 @@ type sheet struct {
 	// Lines is deflated. A line is varints: its position less that of the line before, its generation, and its row.
 	// Most validators earn alike, so a line stands only where it is first used, after a 0. Later its number stands for it.
 	Lines []byte `codec:"4,lines"`
+	// Unlisted are the validators that the pool held, and that the chain was not known to have activated.
+	Unlisted []unlistedRun `codec:"5,unlisted"`
 }
 
 // line is what one generation of one validator's members did and earned.
@@ -149,6 +151,7 @@ func (s *sheet) total() (total Row, _ error) {
 // sums adds up sheets. It has a line for each generation and term of each validator.
 type sums struct {
 	byPosition [][]line
+	unlisted   []unlistedRun // of all its sheets
 
 	// These are kept from one sheet to the next, for their memory.
 	plain   bytes.Buffer
@@ -195,7 +198,7 @@ func (t *sums) addSheet(s *sheet, chosen choice) error {
 	if _, err := t.plain.ReadFrom(flate.NewReader(bytes.NewReader(s.Lines))); err != nil {
 		return s.errUnreadable()
 	}
-	t.entries = t.entries[:0]
+	t.entries, t.unlisted = t.entries[:0], append(t.unlisted, s.Unlisted...)
 	in := scanner{rest: t.plain.Bytes()}
 	for position := 0; len(in.rest) > 0; {
 		number := int(in.under(uint64(len(t.entries) + 1)))
@@ -221,6 +224,7 @@ func (t *sums) addSheet(s *sheet, chosen choice) error {
 
 // add adds other sums, or with a sign of -1 takes them off.
 func (t *sums) add(other *sums, sign int64) {
+	t.unlisted = append(t.unlisted, other.unlisted...)
 	for l := range other.lines() {
 		t.at(l.position, l.generation, l.term).add(&l.Row, sign)
 	}

@@ -24,8 +24,9 @@ func isShort(span Span) bool { return span.From/shortSpan == span.To/shortSpan }
 // store is a folder of sheets. A sheet appears whole or not at all, and never changes. So any number of processes may
 // read and write at once, and a copy of the folder that is made meanwhile is sound.
 type store struct {
-	dir  string
-	pool manifest.Digest
+	dir      string
+	pool     manifest.Digest
+	listings map[int]Listing // the register's, by which a sheet is known to be partial
 }
 
 func (s store) path(span Span) string {
@@ -46,10 +47,10 @@ func (s store) read(span Span) (*sheet, error) {
 	case found.Span != span:
 		return nil, fmt.Errorf("%s: %w, and holds %v", path, errDamaged, found.Span)
 	}
-	return found, nil
+	return found, s.checkHasAll(found)
 }
 
-// write saves a sheet, unless its span has a sound one. A damaged one is kept under another name.
+// write saves a sheet, unless its span has a sound one. A damaged or partial one is kept under another name.
 func (s store) write(fresh *sheet) error {
 	path := s.path(fresh.Span)
 	errBooked := errors.New("booked already")
@@ -59,6 +60,10 @@ func (s store) write(fresh *sheet) error {
 			return nil, errBooked
 		case !isLost(err):
 			return nil, err
+		case errors.Is(err, errPartial):
+			if err := os.Rename(path, path+".partial"); err != nil {
+				return nil, err
+			}
 		case errors.Is(err, errDamaged):
 			if err := os.Rename(path, path+".damaged"); err != nil {
 				return nil, err
@@ -101,7 +106,7 @@ func (s store) seal(ctx context.Context, span Span) error {
 	if err != nil || len(missing) > 0 {
 		return err
 	}
-	return s.write(newSheet(s.pool, span, total.lines()))
+	return s.write(total.sheet(s.pool, span))
 }
 
 // restore works out a lost epoch as its span's sums less the other epochs, and reports whether it could.
@@ -135,5 +140,5 @@ func (s store) restore(ctx context.Context, epoch, first duty.Epoch) (bool, erro
 			l.Causes = nil
 		}
 	}
-	return true, s.write(newSheet(s.pool, Span{epoch, epoch}, rest.lines()))
+	return true, s.write(rest.sheet(s.pool, Span{epoch, epoch}))
 }

@@ -47,7 +47,7 @@ func (s store) sum(ctx context.Context, span Span, t terms) (_ *sums, missing []
 			a.wanted, a.missing = nil, nil
 		}
 	}
-	total := &sums{byPosition: adders[0].byPosition}
+	total := &sums{byPosition: adders[0].byPosition, unlisted: adders[0].unlisted}
 	for i := 1; i < len(adders); i++ {
 		total.add(&adders[i].sums, 1)
 	}
@@ -59,7 +59,7 @@ func (a *adder) addPiece(s store, p piece, t terms) error {
 	whole, err := s.read(p.Span)
 	split := new(splitFile)
 	if err == nil && isShort(p.Span) {
-		split, err = s.split(p.Span, t)
+		split, err = s.split(whole, t)
 	}
 	if isLost(err) {
 		a.wantParts(p)

@@ -90,13 +90,16 @@ type splitFile struct {
 	Sheets []sheet `codec:"1,sheets"`
 }
 
-// split returns the split of a short span, from a file if it has one. That file is named after the terms' epochs.
-func (s store) split(span Span, t terms) (*splitFile, error) {
+// split returns the split of a short span's sums, from a file if it has one.
+// That file is named after the terms' epochs, and after the total, since a span may be booked again.
+func (s store) split(whole *sheet, t terms) (*splitFile, error) {
+	span := whole.Span
 	changing := t.changingIn(span)
 	if len(changing) == 0 {
 		return new(splitFile), nil
 	}
 	name := sha256.New()
+	name.Write(whole.Total)
 	begins := func(position int, term int32) duty.Epoch { return max(t[position][term].From, span.From) }
 	for _, position := range changing {
 		for term := termAt(t[position], span.From); term <= termAt(t[position], span.To); term++ {

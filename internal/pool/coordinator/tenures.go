@@ -2,11 +2,17 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -34,3 +40,33 @@ func (l Look) Tenures(validators []*poolstate.Validator, take func(position int,
 
 // CheckCurrent fails if the look has gone by a log that may be old.
 func (l Look) CheckCurrent() error { return l.c.CheckCurrent() }
+
+// IzarKeyFinder returns the leanXMSS keys of some validators, given their ids. A zero key says that a validator has none.
+// It leaves out those of which neither the folder nor the members can tell.
+type IzarKeyFinder func(context.Context, []manifest.Digest) map[tbls.PublicKey]xmss.PublicKey
+
+// IzarKeyFinder returns one that any goroutine may call.
+func (l Look) IzarKeyFinder() IzarKeyFinder {
+	state, members, saved := l.State(), izarkeys.Pool{Caller: l.Caller()}, l.c.IzarKeys
+	return func(ctx context.Context, ids []manifest.Digest) map[tbls.PublicKey]xmss.PublicKey {
+		keys, _ := saved() // beside a damaged file, the members are asked
+		var asked []*poolstate.Validator
+		for _, id := range ids {
+			switch v := state.Validator(id); {
+			case v == nil || keys[v.PublicKey] != xmss.PublicKey{}:
+			case v.GivenUp:
+				keys[v.PublicKey] = xmss.PublicKey{}
+			case v.HasSeats(): // members erase the key of a validator that has left
+				asked = append(asked, v)
+			}
+		}
+		for key, custody := range members.Custodies(ctx, asked) {
+			if custody.Holders > txmss.Members-txmss.Threshold {
+				keys[key] = custody.Key
+			} else if custody.Answered-custody.Holders >= txmss.Threshold {
+				keys[key] = xmss.PublicKey{}
+			}
+		}
+		return keys
+	}
+}
