@@ -25,7 +25,7 @@ func TestAnotherWalletPaysForSetup(t *testing.T) {
 	}
 	first.await("Your wallet pays")
 	<-first.ended
-	if said := fmt.Sprint(first.err); !strings.Contains(said, "mandate.json has 1 transaction") || strings.Contains(said, "Mend") {
+	if said := fmt.Sprint(first.err); !strings.Contains(said, "mandate.json has 1 transaction") || strings.Contains(said, "Fix that") {
 		t.Fatalf("setup ended in: %s", said)
 	}
 	s.sendFromAnotherWallet("mandate.json")
