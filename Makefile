@@ -19,7 +19,7 @@ TOOLS := $(CURDIR)/runs/tools
 export PATH := $(PATH):$(TOOLS)
 
 .PHONY: helm install-test izar whole-key swtpm restarts old-disks large-old-disks deep-keeper
-.PHONY: build help demo test packages virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models deep-marks mutants mutants-compile contracts fuzz release release-twice release-test clean
+.PHONY: build help demo test packages commands virtual-tests sweeps scenarios whole-pages virtual-scenarios heads migration day race endurance absences stops lint bench interop key-faults rebalance histories rule-histories leaving-histories seeds wrong-fields hostile-fields soak model spin-models go-models deep-marks mutants mutants-compile contracts fuzz release release-twice release-test clean
 
 build: ## bin/splitkey, bin/splitkey-pool and bin/devnet
 	go build -o bin/ ./cmd/...
@@ -52,15 +52,23 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	APagedVaultSurvivesAny ALiarInAnySeatStopsNoLeaf AMigrationFromAStaleFolder ALoneBidThatOnlySome FStallingLeadersLeave \
 	SlowChecksCostNoSum SplitHeadsLandWithFDead ThreeHeadsBesideDead ALineThatHasEndedWaits ALateHandoverOfLiars APoolThatHasMovedMany \
 	AnErasureThatIsTooLong FloodsThatBeginApart ALieAtEachStepIsCaught \
-	NoRestartRestoreOrVouchRevives OneLiarCannotHaveAKeyHalted MembersThatUpgradeTogether NoLiesAndRestores AViewFitsAnyChains EachLieIsBeatenThoughTheHeads
+	NoRestartRestoreOrVouchRevives OneLiarCannotHaveAKeyHalted MembersThatUpgradeTogether NoLiesAndRestores AViewFitsAnyChains EachLieIsBeatenThoughTheHeads \
+	ReconcileRefusesUpToF EachLieInABatchIsCaught TwoLiarsOfSevenThatEcho EachReleasesBackupRestores ALiarThatTellsTwoOffers \
+	EachLieIsToldAndBeaten ALieInABatchCosts ALiarThatCoversItsTracks EachBranchStaysAsAMapWas APoolOfMadeUpKeysGets \
+	APoolThatListsAnothersOperators OnFastLinksNoCrashOfTheLeader CertificatesOfThisBuildVerify
 tests-named = ^Test($(subst $() ,|,$(strip $(1))))
 SWEEPS := $(call tests-named,$(sweep-names))
+
+# These run a pool's commands one after another, on a chain that keeps real time. `make commands` runs them.
+command-names := APoolsCommandsCanBeRepeated APoolsCommandKeepsWhat APoolIsToldWhatItsCommandsLeave AStopReleasesAKeyForAnotherPool \
+	OneKeystoreIsNotImportedIntoTwoPools
+COMMANDS := $(call tests-named,$(command-names))
 
 # These packages run whole operators or key managers in virtual time, in hundreds of tests that each take a second or so.
 # `make test` runs the tests that are named here, and `make virtual-tests` the others.
 VIRTUAL := ./internal/lab/virtual ./internal/pool/coordinator ./internal/lab/histories
 first-virtual-names := AnOfflineGuardianDelegates ACalmNetworkLands AMemberWithAnOldStore TwoClocksThatAreAMinute AnOperatorRefusesANodeOfAnother \
-	ASpareNodeTakesOver ThePoolReplacesADeadOperator AScenariosEventsAreCarriedOut EveryDutyCrossesTheGloasFork \
+	ASpareNodeTakesOver ThePoolReplacesADeadOperator AScenariosEventsAreCarriedOut \
 	MembersThatKnowNoPool AKeySignsAgainAfterARestore AStoppedValidatorAttests AnExitOfFuluAndAnExitOfGloas \
 	ARelayedLinkBecomesDirect SettingsChangeWithNoRestart EveryConcernHasAFault TheBudgetOf \
 	ALifeFromPlanToExit Import$$ BadInputLosesNothing SamplesAreRead StepsOutOfOrder Stop$$ ATopUpGoesTo \
@@ -79,7 +87,7 @@ end-tests   = $(TEST_LOGS)/testsummary $(TEST_LOGS)/*.json && exit $$status
 quickly       = -timeout 30m -vet=off -parallel 8 -p $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2))
 not-virtual   = $$(go list ./cmd/... ./internal/... | grep -vxF "$$(go list $(VIRTUAL))")
 test-packages = export GOGC=300; \
-	$(call go-test,packages,$(quickly) -skip '$(SWEEPS)' $(not-virtual)); \
+	$(call go-test,packages,$(quickly) -skip '$(SWEEPS)|$(COMMANDS)' $(not-virtual)); \
 	$(call go-test,virtual,$(quickly) -run '$(FIRST_VIRTUAL)' $(VIRTUAL)); \
 	unset GOGC
 
@@ -95,6 +103,9 @@ test: swtpm ## unit tests, the simulation, and a few tests of whole operators, i
 
 packages: swtpm ## the part of `make test` that starts no real operator
 	@$(begin-tests); $(test-packages); $(end-tests)
+
+commands: ## the long tests of a pool's commands, which `make test` leaves out: two minutes
+	@$(begin-tests); $(call go-test,commands,-timeout 30m -run '$(COMMANDS)' ./cmd/splitkey); $(end-tests)
 
 virtual-tests: ## the tests of whole operators in virtual time that `make test` and `make sweeps` leave out: a quarter of an hour of one core
 	@$(begin-tests); $(call go-test,virtual,-timeout 1h -skip '$(SWEEPS)|$(FIRST_VIRTUAL)' $(VIRTUAL)); $(end-tests)
