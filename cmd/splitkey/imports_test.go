@@ -6,30 +6,68 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/reference"
 )
 
-const architecture = "docs/architecture.md"
+// productOrder lists the product's packages. Each may import only those after it.
+var productOrder = []string{
+	"cmd/splitkey", "cmd/splitkey-pool", "cmd/internal/poolcli", "cmd/internal/cli",
+
+	"node/doctor", "node/operator", "node/driver", "node/monitor", "node/monitor/page", "node/keeper", "node/tracker",
+	"node/profiles", "node/startcheck", "node/keymanager", "node/reseating", "node/ceremonies", "node/dealing",
+	"node/handover", "node/sharesync", "node/doppelganger", "node/keyenv", "node/logkeeper",
+
+	"pool/api", "pool/dashboard", "pool/accounts", "pool/watch", "pool/income", "pool/autoreplace", "pool/coordinator",
+	"pool/migration", "pool/requests", "pool/izarkeys", "pool/deposits", "pool/keyjob", "pool/planner", "pool/survey",
+	"pool/calls", "pool/claims", "pool/sender", "pool/logcopy", "pool/folder", "pool/report", "pool/store", "pool/settings",
+	"pool/input", "pool/customers", "pool/ownpolicy", "pool/placement",
+
+	"keys/ceremony", "keys/keyapi", "keys/dkg", "keys/addressbook", "keys/sharedb", "keys/izarkey", "keys/mandatefile",
+	"keys/clusterfile", "keys/poollog", "keys/poolstate", "keys/mandate", "keys/lane", "keys/manifest", "keys/migrate",
+
+	"core/engine", "core/recovery", "core/wire", "core/slashing", "core/cluster", "core/qbft",
+
+	"eth/wallet", "eth/execution", "eth/request", "eth/anchor", "eth/beacon", "eth/deposit", "eth/duty", "eth/izar",
+	"eth/heze",
+
+	"base/invitation", "base/forwarder", "base/p2p", "base/tunnel", "base/datagram", "base/vault", "base/tbls", "base/ifma",
+	"base/tpm", "base/mpc", "base/background", "base/txmss", "base/xmss", "base/vrf", "base/codec", "base/badframes",
+	"base/typed", "base/sparsejson", "base/web", "base/logbuffer", "base/csvtext", "base/disk", "base/sockets",
+	"base/monotonic", "base/hextext", "base/wallclock", "base/sysmon", "base/fanout", "base/wait", "base/buildinfo",
+}
+
+// labOrder does the same for the lab.
+var labOrder = []string{
+	"cmd/devnet",
+
+	"lab/interop", "lab/mutants", "lab/virtual", "lab/reconcile", "lab/released", "lab/devnet", "lab/devnet/machine",
+	"lab/devnet/parcel", "lab/packets", "lab/softtpm", "lab/tekuproxy", "lab/histories", "lab/sim", "lab/memdisk",
+	"lab/adversary", "lab/cheat", "lab/repeater", "lab/faults", "lab/dealer", "lab/chain", "lab/ledger", "lab/uplink",
+	"lab/memnet", "lab/report", "lab/audit", "lab/record", "lab/builders", "lab/scenario", "lab/ethspec", "lab/testsummary",
+	"lab/known", "lab/oldlog", "lab/earner", "lab/testpool", "lab/samples", "lab/reference", "lab/allocation",
+	"lab/vectors",
+}
 
 var repository = os.DirFS("../..")
 
-func TestImportsPointDownTheArchitecturesList(t *testing.T) {
-	listed, imports := listedPackages(t), importsByPackage(t)
+func TestImportsPointDownTheList(t *testing.T) {
+	listed, imports := slices.Concat(productOrder, labOrder), importsByPackage(t)
 	for _, name := range listed {
 		if _, found := imports[name]; !found {
-			t.Errorf("%s lists %s, and there is no such package", architecture, name)
+			t.Errorf("%s is listed, and there is no such package", name)
 		}
 	}
 	for name, imported := range imports {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s does not list %s", architecture, name)
+			t.Errorf("add %s to productOrder or labOrder, and run `make docs`", name)
 		}
 		for _, other := range imported {
 			if inLab(name) == inLab(other) && slices.Index(listed, other) < slices.Index(listed, name) {
-				t.Errorf("%s imports %s, which does not come after it in %s", name, other, architecture)
+				t.Errorf("%s imports %s, which does not come after it in the list", name, other)
 			}
 		}
 	}
@@ -56,7 +94,7 @@ func TestImportsKeepToTheFolders(t *testing.T) {
 	for name, imported := range importsByPackage(t) {
 		allowed, known := mayImport[folderOf(name)]
 		if !known {
-			t.Errorf("%s lies outside the folders of %s", name, architecture)
+			t.Errorf("%s lies outside the folders of mayImport", name)
 		}
 		for _, other := range imported {
 			if folderOf(other) != folderOf(name) && !slices.Contains(allowed, folderOf(other)) {
@@ -75,18 +113,25 @@ func folderOf(name string) string {
 
 func inLab(name string) bool { return name == "cmd/devnet" || folderOf(name) == "lab" }
 
-// listedPackages returns the names in the first column of the document's tables of packages, in order.
-func listedPackages(t *testing.T) (names []string) {
-	text, err := fs.ReadFile(repository, architecture)
-	if err != nil {
-		t.Fatal(err)
+func TestReferenceOfPackages(t *testing.T) {
+	p := reference.NewPage(t, "Packages")
+	p.Text("A package imports only those that come after it. [Architecture](../architecture.md#the-code) says where to start reading.")
+	p.Heading(2, "The product")
+	p.Packages(readPackages(t, productOrder)...)
+	p.Heading(2, "The lab")
+	p.Text("The lab stands above the product, which imports none of it.")
+	p.Packages(readPackages(t, labOrder)...)
+	p.Check("packages.md")
+}
+
+func readPackages(t *testing.T, names []string) (sources []reference.Source) {
+	for _, name := range names {
+		if !strings.HasPrefix(name, "cmd/") {
+			name = "internal/" + name
+		}
+		sources = append(sources, reference.ReadSource(t, name))
 	}
-	_, section, _ := strings.Cut(string(text), "\n## The packages\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	for _, cell := range regexp.MustCompile("(?m)^\\| `[^|]*").FindAllString(section, -1) {
-		names = append(names, strings.FieldsFunc(cell, func(r rune) bool { return strings.ContainsRune("|`, ", r) })...)
-	}
-	return names
+	return sources
 }
 
 // importsByPackage returns what each of our packages imports of the others, on any system, tests left out.

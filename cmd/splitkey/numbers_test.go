@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
 // A constant that is inserted into a list of iota renumbers all after it, and other builds then misread them.
@@ -20,9 +21,9 @@ func TestNoStoredOrSentNumberComesFromIota(t *testing.T) {
 	for _, s := range codec.Schemas() {
 		addTypes(held, s.Type)
 	}
-	for _, s := range stepSchemas {
-		addTypes(held, s.question)
-		addTypes(held, s.answer)
+	for _, s := range keyapi.Steps() {
+		addTypes(held, s.Question)
+		addTypes(held, s.Answer)
 	}
 	for _, frame := range []wire.Frame{&wire.Consensus{}, &wire.Partials{}, &wire.Reports{}, &wire.Confirmations{}} {
 		addTypes(held, reflect.TypeOf(frame))

@@ -16,6 +16,12 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
+// Layout: The streams of a ceremony
+//
+// After the answer to `join-ceremony` or `fetch-table`, the connection carries streams, in frames of one byte and a
+// big-endian 32-bit count. A byte under 0x80 names a stream, and so many bytes follow. 0x80 plus a stream says that so many
+// more of its bytes were read, and 0xff that so many more bytes have come. A stream may have 1 MiB unread.
+
 const (
 	// StreamRoom is how many bytes may be written to a stream before its reader takes any.
 	StreamRoom = 1 << 20

@@ -1,5 +1,5 @@
 // Package codec encodes all that Splitkey stores or signs, as canonical CBOR maps with numbered fields.
-// docs/formats.md has the rules and every schema.
+// docs/formats.md has the rules, and docs/reference/formats.md every schema.
 //
 // A struct's tags are its schema, so that Go's names are no part of any format:
 //

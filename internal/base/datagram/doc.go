@@ -23,5 +23,5 @@
 //     So nobody can aim our datagrams at a third party. A stranger gets no answer.
 //   - Frames wait for the link's budget in an inbox of bounded size. Other datagrams have an allowance.
 //
-// docs/formats.md has the bytes, and journal/decisions/datagrams.md has the reasons and the numbers.
+// format.go has the bytes, and journal/decisions/datagrams.md has the reasons and the numbers.
 package datagram

@@ -11,6 +11,24 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
+// Layout: A datagram
+//
+// Datagrams belong to the links' version. They use UDP on the port of the links, and have at most 1,232 bytes. Numbers are
+// big-endian. Both sides export 72 bytes from the link's TLS, with the label `EXPORTER-splitkey datagrams`. Those are the
+// key of the datagrams to the side with the lower identity key (32), the key of the other direction (32), and the flow's id
+// (8). The id's lowest bit is 0 in datagrams to the side with the lower key, and 1 in the others.
+//
+//   - prefix: the id (8) and the datagram's number (8), which counts from 0. The rest is sealed with ChaCha20-Poly1305. The
+//     number is the nonce, and the prefix is the additional data.
+//   - header: flags (1; 1 answer at once, 2 the echo is set, 4 a datagram of yours was lost, 8 the acknowledgement may wait
+//     600 ms, not 100); the sender's clock in milliseconds (4); the echo: the last clock received, plus the time since (4);
+//     the CRC-32 of the IPv6 address and the port that it is sent to (4); one more than the highest frame number received
+//     (8), and a bit for each of the 64 numbers under that, the highest number in the lowest bit (8).
+//   - each piece: the frame's number (8), the frame's size (2; at most 4,640), the piece's index (1), and up to 1,160 bytes
+//     of the frame.
+//
+// A repair on the stream is the signal 0x90 with the low 24 bits of the frame's number, and then the frame.
+
 // A datagram is a prefix in the clear, and a sealed body. The body is a header and any number of pieces.
 const (
 	prefixSize      = 8 + 8 // the receiver's id for the flow, and the datagram's number

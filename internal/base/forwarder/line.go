@@ -15,6 +15,32 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
+// Layout: A line to a forwarder
+//
+// A line to a forwarder belongs to the links' version. It is a client's connection, with an operator's or a pool's key,
+// that asks in TLS for the protocol `relay`. Each message is its kind (1), its length (2) and its body. A reader skips a
+// kind that it does not know. A party is a key (32) and a number that the process drew at its start (8); 0 stands for any
+// process.
+//
+//   - 1, attach, the caller's first: its process's number (8).
+//   - 2, packet: a party and a tunnel's packet. The party is the receiver on the way to the forwarder, and the sender on
+//     the way from it.
+//   - 3, 8, absent, present: a key (32) that has no line to the forwarder, or now has one.
+//   - 4, ping, which the forwarder echoes with no body: 1 if the caller is hidden, and has a tunnel with no other way or a
+//     pool with no other forwarder, and otherwise 0 (1).
+//   - 5, call me: a nonce (16) and an address.
+//   - 6, callback, the only message of that call: the nonce (16).
+//   - 7, note: one `address book page` record.
+//   - 9, mark, which the forwarder echoes: 16 bytes that only the caller reads.
+//   - 10, the forwarder's mark, which the caller echoes. After its attach, a caller sends an empty one to ask for these and
+//     for kind 11: 16 bytes that only the forwarder reads.
+//   - 11, room, before each echo of a ping or a mark: how much the caller may have under way (4).
+//   - 12, hold, to the forwarder: a key (32), and a number (2): the forwarder is to pass on from that key one of so many
+//     parts of 1 MiB a second.
+//
+// A pool's forwarders are tried in the order of the SHA-256 of `splitkey relay rank`, the pool's id (32) and the operator's
+// key (32). Four are also tried in the order of their first admission, with the founders first, in the order above.
+
 // A message on a line is its kind (1), its length (2) and its body. A reader skips a kind that it does not know.
 const (
 	kindAttach   byte = 1 // the caller's first message: its process (8)

@@ -8,6 +8,22 @@ import (
 	"io"
 )
 
+// Layout: A link, version 11
+//
+// Each side first sends its hello: `splitkey` (8), the version (2), the genesis validators root (32), its id (4), a number
+// drawn at its start (8) and its Ed25519 key (32). A pool's id and number are 0. A pool adds a length (1), which is 0. An
+// operator skips as many bytes as that says. The caller adds a nonce (16) and its knock (64). The callee adds a verdict (1;
+// 1 admits), a nonce (16) and its answer (64). The caller sends its confirmation (64). The caller's nonce is 8 random bytes
+// and a stamp: the first 8 bytes of the SHA-256 of `splitkey knock`, those bytes, the start of the minute in Unix seconds
+// (8), and in a tunnel the key that opened it. A wrong stamp only costs precedence.
+//
+// The knock, the answer and the confirmation are Ed25519 signatures on `splitkey link proof`, the step (1; from 1 to 3),
+// the signer's hello, the other side's key and the nonces so far. Then TLS 1.3 begins, and each side repeats its hello
+// inside it. The only key exchange is `X25519MLKEM768`, or X25519 if the other side's hello has version 10.
+//
+// After that, each frame follows its length (4). A length with its top bit set is instead a signal: 0x80 ping, 0x81 pong,
+// 0x82 a second process with this identity, 0x83 the sender cannot be called or 0x90 a repair, and an argument (3).
+
 // Two builds link if their versions differ by one at most. The later build then speaks the earlier version.
 // docs/formats.md says how to change the links or a frame.
 const (

@@ -8,6 +8,18 @@ import (
 	"hash"
 )
 
+// Layout: A tunnel's packet
+//
+// A tunnel's packet begins with its kind (1) and the tunnel's id (8).
+//
+//   - 1, 2, opening, acceptance: an X25519 key (32) and an Ed25519 signature (64) on `splitkey tunnel`, the signer as a
+//     party, the other side's key, the packet so far and, in an acceptance, the opening.
+//   - 3, segment: its number (8), up to 4,160 bytes of the stream and a tag (16). A segment with no bytes ends the stream.
+//   - 4, 5, kept, refused: the segment's number (8), the number of the first one that has not arrived (8), and a tag (16).
+//
+// A tag is the start of the HMAC-SHA-256 of all before it. Its key is HKDF-SHA-256 of the X25519 secret, with the kind of
+// the sender's greeting as salt and `splitkey tunnel` as info.
+
 // A packet begins with its kind and the tunnel's id. All kinds but the first two go on with a segment's number, and end
 // with a tag.
 const (

@@ -7,7 +7,30 @@ import (
 	"slices"
 )
 
-// This file has the parts of a paged vault's file, which docs/formats.md describes.
+// Layout: A paged vault, version 2 (`keys.vault`)
+//
+// An operator's vault of v1 becomes one at its first change. The file is made of pages of 4,096 bytes. A sealed part is a
+// nonce (12), zero-padded contents under AES-256-GCM, and the tag (16). Its associated data is the file's id, a letter, and
+// the number (4) of its first page.
+//
+//   - 0, `h`: the line and the derivation as in v1, the file's id (16), an empty sealed part that tests the password,
+//     zeros, and the SHA-256 (32) of all that.
+//   - 1, the mark, `m`: sealed: the id (16) of the last change that was saved.
+//   - then for each change, `d`: how many pages (4) this part takes. Then sealed: how many pages of secrets follow (4), how
+//     many earlier ones it leaves (4), the data's size (8), its random id (16), that of the change before it (16), the
+//     number (4) of each page that it leaves, and the data.
+//   - each of its pages of secrets, `s`: sealed: its change's id (16), a count (1), and up to 126 shares (32). A page that
+//     a later change has left is zeros.
+//
+// A change's data is the records of all that is new or different, with no shares, and then a `share database change`. That
+// names each share by the first 16 bytes of its SHA-256.
+//
+// A save appends the change, and syncs. Then it writes the mark, wipes the pages that it has left, and syncs again. The
+// shares that stay of such a page move to the change's own pages. A reader drops a torn change past the mark, and does
+// without a torn mark if all else is whole. Any other flaw is damage, so a cut copy never reads as an earlier state, nor a
+// mixture of two copies as a third. The file is written whole, under a new id, once it has three times the size that it
+// needs. That also happens after an interrupted save, if somebody else has touched the file, and when a leanXMSS key
+// changes.
 
 const (
 	pageSize      = 4096 // no sector is larger, so a torn write harms no other page

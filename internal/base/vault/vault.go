@@ -23,6 +23,12 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 )
 
+// Layout: A vault, version 1
+//
+// The line `splitkey vault v1 KIND` and a line feed, where the kind is `operator`, `pool` or `guardian`. Then Argon2id's
+// memory in KiB (4), passes (1), lanes (1) and salt (16). Then a nonce (12), the contents under AES-256-GCM, and the tag
+// (16). All before the nonce is the associated data. Last comes the SHA-256 (32) of all before it.
+
 // Why a vault does not open, or is not made. A missing one gives an error that is fs.ErrNotExist.
 var (
 	ErrExists   = errors.New("it exists already, and is never overwritten")

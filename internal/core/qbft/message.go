@@ -14,6 +14,13 @@ import (
 	"crypto/sha256"
 )
 
+// Layout: A round change report's signature
+//
+// A round change report's signature, version 1, is Ed25519 on these bytes: `splitkey qbft report 1`, the signer's place
+// (1), the round (1), the prepared round (1), the number of votes (1), the prepared digest (32), each vote's digest (32),
+// and the instance's name. The name is the genesis validators root (32), the committee's id (8), the slot (8), the kind of
+// duty (1), and the part (8) if the kind has parts.
+
 type (
 	// Member is a place in the committee, from 0.
 	Member uint8

@@ -16,12 +16,14 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
-// The file of uses is a line of text, and then records of one size. Numbers are big-endian.
+// Layout: The uses of leaves (`data/leaves.log`)
 //
-//	record: the leanXMSS key (40), the leaf (4), the message (40), the randomizer (20), CRC-32C (4)
-//
-// A torn or damaged record is skipped. A start gives up every leaf that an earlier process may have used, so what the
-// file holds counts only if every clock is wrong.
+// The line `splitkey leaves v1` and a line feed. Each record is the leanXMSS key (40), the leaf (4), the message (40), the
+// randomizer (20) and a CRC-32C (4). A reader skips a damaged record. An attestation has none, since the low watermark
+// refuses its whole epoch.
+
+// A start gives up every leaf that an earlier process may have used, so what the file of uses holds counts only if
+// every clock is wrong.
 const (
 	// LeafFile is the name of that file, in the store's folder. There is none until a lane's leaf is used.
 	LeafFile     = "leaves.log"

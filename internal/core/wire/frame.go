@@ -11,6 +11,55 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
+// Layout: A frame
+//
+// A frame is a tag (1), the sender's clock in milliseconds, and the fields below. Numbers are unsigned varints, and a list
+// or a blob follows its count. A committee's id is the first 8 bytes of the SHA-256 of `splitkey committee` with the
+// members' ids in their pool (4 each, in rising order), and then their identities (32 each, in the same order).
+//
+// The kinds of duty are 1 attestation, 2 reveal, 3 proposal, 4 early selection, 5 selection, 6 aggregate, 7 sync message, 8
+// sync selection, 9 contribution, 10 registration, 12 payload attestation, 13 proposer preferences, 14 builder auth, 15
+// envelope and 16 early reveal. An envelope's message is its slot (8) and its root. The part of 13 is the proposal's slot.
+// That of 14 is 16 times that slot, plus the builder's place in the policy. Both add the validator's index times 2³². Under
+// Gloas, an aggregate and a block body begin with a mark: eight bytes of 0xff, and `G`, or `H` under Heze and `I` under
+// Izar. The block body then has the block's length (4), the block, and any envelope with its blobs.
+//
+// An instance is the committee's id (8), the slot, the kind of duty, and the part if the kind has parts. A subject is a
+// validator index, the end of the validator's key (8) and the generation. Tags 2, 3, 4, 6 and 8 are no longer used.
+//
+//   - 1, consensus: instance; type (1 propose, 2 prepare, 3 commit, 4 round change, 5 decided); round; digest (32), which
+//     in a round change to the leader is the fallback that the sender advises, or zero; list of reports; the value as a
+//     blob; list of delays. A delay is the sender's clock less the stamp of a member's latest frame, in milliseconds modulo
+//     65,536, or 0 for none. A report is the signer, round, prepared round, digest (32), list of digests (32) and signature
+//     (64).
+//   - 5, report request: none.
+//   - 7, confirmation request: list of a subject, a slot and a source.
+//   - 16, piece: instance; the size of the whole block body; the piece's index, from 0; its bytes as a blob.
+//   - 17, receipt: instance; the index of the piece or the padding.
+//   - 18, go-ahead: instance; the outline's SHA-256 (32).
+//   - 19, offer: instance; what the sender's own block earns, in Gwei; whether that block is self-built (0 or 1).
+//   - 20, partial signatures: instance; the message as a blob; list of a validator index, an uncompressed point (192) and a
+//     basis (8). That is the start of the SHA-256 of the signing root and the sender's public share.
+//   - 21, reports: the sender's latest epoch; the source that its node names for that epoch, or 0; list of a subject, the
+//     lowest source, whether there is a plan (0 or 1), and if so the plan's slot and source.
+//   - 22, confirmations: as 7.
+//   - 23, padding, from version 11: instance; an index, from 2,048; any bytes as a blob.
+//   - 24, shortfall, from version 11: instance.
+//   - 25, marked first vote, from version 11: as 27.
+//   - 26, second or waiver, from version 11: as 1, with the type 6 or 7.
+//   - 27, first vote or proposal with sightings, from version 11: as 1; list of a signer's place and a signature (64). A
+//     peer of version 10, or with no link, gets it under tag 1, without that list.
+//   - 40, coin shares, under Izar: instance; the signing root (32); list of a validator index, a leaf and a share (20).
+//     With an empty list, it is a sign of life as a proposal begins.
+//   - 41, leanXMSS partials: instance; the message as a blob; list of a validator index, the leaf, the signing root (32),
+//     the randomizer (20) and the partial as a blob.
+//   - 2, 6, 8, retired: dropped with no warning, since the release before writes them for a peer that has no link yet.
+//   - 0x80, key manager: no clock, and one `key manager message` record.
+//   - 0x81, the old log, from a peer of version 10: dropped.
+//   - 0x82, profile: no clock, and one `profile` record.
+//   - 0x83, the view of a start, from version 11: no clock, and one `start view` record.
+//   - 0x8a, address book: no clock, and one `address book page` record.
+
 const (
 	// SmallFrame is the most that a frame takes. A block travels in pieces.
 	SmallFrame = 64 << 10

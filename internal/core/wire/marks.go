@@ -7,6 +7,11 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
+// Layout: A sighting's signature
+//
+// A sighting's signature, version 1, is Ed25519 on `splitkey sighting 1`, the genesis validators root (32), the kind of
+// duty (1) and the value's SHA-256 (32).
+
 // MarksVersion is the first version of the links whose operators know of marks.
 const MarksVersion = 11
 

@@ -31,10 +31,10 @@ type (
 
 // Header is all that the word says of a record, and where to find the rest.
 type Header struct {
-	Time     uint64    `codec:"1,time"` // of the record's block; Clock reads it
-	Size     uint32    `codec:"2,size"`
+	Time     uint64    `codec:"1,time"`      // of the record's block, in seconds; 0 before a test network's genesis
+	Size     uint32    `codec:"2,size"`      // of the body
 	BodyHash duty.Root `codec:"3,body_hash"` // SHA-256
-	Seal     []byte    `codec:"4,seal"`
+	Seal     []byte    `codec:"4,seal"`      // at most 16 KiB
 
 	// Block is the number of the record's block. The word does not cover it, so it is only a hint for fetching.
 	Block uint64 `codec:"5,block"`
@@ -60,8 +60,8 @@ func (w Word) Next(h Header) Word {
 
 // Tip is what the contract stores of a lane.
 type Tip struct {
-	Word      Word   `codec:"1,word"`
-	Count     uint64 `codec:"2,count"`
+	Word      Word   `codec:"1,word"`       // the hash chain over all headers; zeros for an empty lane
+	Count     uint64 `codec:"2,count"`      // of the records
 	LastBlock uint64 `codec:"3,last_block"` // a hint, like Header.Block
 }
 
@@ -70,8 +70,8 @@ func (t Tip) Next(h Header) Tip { return Tip{t.Word.Next(h), t.Count + 1, h.Bloc
 
 // Run is some consecutive headers of a lane, and the lane's tip before them.
 type Run struct {
-	Before  Tip      `codec:"1,before"`
-	Headers []Header `codec:"2,headers"`
+	Before  Tip      `codec:"1,before"`  // the tip before the first of these
+	Headers []Header `codec:"2,headers"` // one or more, in order
 }
 
 // Check returns an error unless the run has a header, and ends at a tip. A run that passes is as authentic as that tip.

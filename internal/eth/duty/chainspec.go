@@ -17,21 +17,21 @@ const wholeSlot = 10_000
 //
 // The narrow types keep arithmetic on time from overflowing.
 type ChainSpec struct {
-	GenesisTime   uint32 `codec:"1,genesis_time"` // in Unix seconds
-	SlotMS        uint32 `codec:"2,slot_ms"`
-	SlotsPerEpoch uint16 `codec:"3,slots_per_epoch"`
+	GenesisTime   uint32 `codec:"1,genesis_time"`    // in Unix seconds
+	SlotMS        uint32 `codec:"2,slot_ms"`         // the length of a slot
+	SlotsPerEpoch uint16 `codec:"3,slots_per_epoch"` // the length of an epoch
 
 	// In basis points of a slot.
-	AttestationDue uint16 `codec:"4,attestation_due_bps"`
-	AggregateDue   uint16 `codec:"5,aggregate_due_bps"`
+	AttestationDue uint16 `codec:"4,attestation_due_bps"` // when the wait for the block ends, in basis points of a slot
+	AggregateDue   uint16 `codec:"5,aggregate_due_bps"`   // when aggregation starts, likewise
 
 	// Where these are zero, nobody aggregates.
 	AggregatorsPerCommittee  uint16 `codec:"6,aggregators_per_committee"`
-	AggregatorsPerSyncSubnet uint16 `codec:"7,aggregators_per_sync_subnet"`
-	SyncCommitteeSize        uint16 `codec:"8,sync_committee_size"`
-	SyncPeriod               uint16 `codec:"9,sync_period_epochs"`
+	AggregatorsPerSyncSubnet uint16 `codec:"7,aggregators_per_sync_subnet"` // likewise
+	SyncCommitteeSize        uint16 `codec:"8,sync_committee_size"`         // 0 if there is none
+	SyncPeriod               uint16 `codec:"9,sync_period_epochs"`          // how long a sync committee serves
 
-	CapellaVersion Version `codec:"10,capella_fork_version"`
+	CapellaVersion Version `codec:"10,capella_fork_version"` // for exits
 }
 
 // Ethereum's own deadlines, in basis points of a slot.

@@ -2,8 +2,8 @@ package duty
 
 // Network names the chain that the validators are on.
 type Network struct {
-	GenesisValidatorsRoot Root    `json:"genesis_validators_root" codec:"1,genesis_validators_root"`
-	GenesisForkVersion    Version `json:"genesis_fork_version" codec:"2,genesis_fork_version"`
+	GenesisValidatorsRoot Root    `json:"genesis_validators_root" codec:"1,genesis_validators_root"` // the chain's
+	GenesisForkVersion    Version `json:"genesis_fork_version" codec:"2,genesis_fork_version"`       // the chain's, for deposits
 }
 
 // Network returns the name of the chain.

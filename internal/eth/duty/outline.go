@@ -16,6 +16,15 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 )
 
+// Layout: A proposal's outline
+//
+// A proposal's value is an outline, and its numbers are little-endian. It begins with its form (1), the slot (8), the
+// proposer (8), the parent's root (32), the state's root (32) and the RANDAO reveal (96). Form 1 goes on with the reveal's
+// Merkle branch (3 × 32), the fee recipient (20), its branch (8 × 32), whether the block is blinded (1), and the block
+// body's size (4) and SHA-256 (32). Form 2 is for Gloas, form 3 for Heze and form 4 for Izar: bidoutline.go has their
+// fields. The block body is the block's SSZ. Four zero bytes come before a blinded block, and a fork's mark before a block
+// with a bid.
+
 // Places in the Merkle tree of a block's body, as the specification's generalized indices.
 // The root is 1, and the children of n are 2n and 2n + 1. A blinded body has the same tree.
 const (

@@ -9,6 +9,7 @@ import (
 
 // Policy is what a validator's pool decides for it, so that the members of its committee cannot differ.
 type Policy struct {
+	// FeeRecipient is where the fees go.
 	FeeRecipient Address `codec:"1,fee_recipient" json:"fee_recipient"`
 	// Graffiti goes before an operator's own, unless it is empty.
 	Graffiti string `codec:"2,graffiti" json:"graffiti,omitempty"`
@@ -30,8 +31,8 @@ type Policy struct {
 
 // PolicyChange is a policy that holds from an epoch, until the next change.
 type PolicyChange struct {
-	From   Epoch  `codec:"1,from_epoch"`
-	Policy Policy `codec:"2,policy"`
+	From   Epoch  `codec:"1,from_epoch"` // when it begins
+	Policy Policy `codec:"2,policy"`     // the validator's whole policy
 }
 
 // PolicyAt returns the last of some changes that has come into force by an epoch. The changes are in order.

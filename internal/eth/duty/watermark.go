@@ -8,9 +8,11 @@ package duty
 //
 // As a low watermark, it allows only what lies over it, and zero allows everything. As a signing limit, it allows only what lies under it.
 type Watermark struct {
-	Source Epoch `json:"source" codec:"1,source"`
-	Target Epoch `json:"target" codec:"2,target"`
-	Slot   Slot  `json:"slot" codec:"3,slot"`
+	Source Epoch `json:"source" codec:"1,source"` // a source epoch
+	Target Epoch `json:"target" codec:"2,target"` // a target epoch
+	// A proposal slot. As a low watermark, the three are the lowest that may be signed. As a signing limit, every signed
+	// source is at most `source`, and every target and slot is below.
+	Slot Slot `json:"slot" codec:"3,slot"`
 }
 
 // Max returns the higher of each field: the low watermark that forbids all that either one forbids.

@@ -30,20 +30,20 @@ const (
 )
 
 // Format is that of File, and of each message between two books.
-var Format = codec.Define[page]("address book page", 1)
+var Format = codec.Define[page]("address book page", 1) // `addresses.cbor`; a frame on a link, after the byte 0x8a; a note on a line
 
 // page offers moves, asks for some of those offered, or brings records. In File it has only records.
 type page struct {
-	Moves   []move                    `codec:"1,moves"`
-	Wanted  []manifest.Key            `codec:"2,wanted"`
-	Records []manifest.OperatorRecord `codec:"3,records"`
+	Moves   []move                    `codec:"1,moves"`   // what the sender can tell
+	Wanted  []manifest.Key            `codec:"2,wanted"`  // the identities whose records the sender asks for
+	Records []manifest.OperatorRecord `codec:"3,records"` // of operators that have moved
 	Unknown codec.Unknown
 }
 
 // move says when an operator last moved, as far as the sender knows.
 type move struct {
-	Identity manifest.Key `codec:"1,identity"`
-	MovedAt  uint64       `codec:"2,moved_at_ms"`
+	Identity manifest.Key `codec:"1,identity"`    // the operator's Ed25519 key
+	MovedAt  uint64       `codec:"2,moved_at_ms"` // as in its latest record
 }
 
 // Book is safe for concurrent use.

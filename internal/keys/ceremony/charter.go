@@ -17,11 +17,11 @@ const vrfEpochsPerLeaf = 2
 
 // charterStatement is what the members sign before the first leaf is made.
 type charterStatement struct {
-	Order   manifest.Digest `codec:"1,order_digest"`
-	Charter txmss.Charter   `codec:"2,charter"`
+	Order   manifest.Digest `codec:"1,order_digest"` // of the ceremony order
+	Charter txmss.Charter   `codec:"2,charter"`      // as in the leanXMSS certificate
 }
 
-var charterFormat = codec.Define[charterStatement]("leanXMSS charter", 1)
+var charterFormat = codec.Define[charterStatement]("leanXMSS charter", 1) // signed by all four members before the first leaf is made
 
 // charter stores a new charter in place of any other. All of its secrets are fresh, and no earlier batch has its mark.
 func (g *meeting) charter() error {

@@ -14,19 +14,19 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-var orderFormat = codec.Define[Order]("ceremony order", 1)
+var orderFormat = codec.Define[Order]("ceremony order", 1) // hashed: the members compare that digest at each meeting
 
 // Order is what a mandate and the pool's log say of one validator's ceremony. All four members must have the same.
 type Order struct {
-	Pool        manifest.Digest `codec:"1,pool_id"`
-	Network     duty.Root       `codec:"2,genesis_validators_root"`
-	ChainID     uint64          `codec:"3,chain_id"`
-	ValidatorID manifest.Digest `codec:"4,ticket"`
-	Validator   tbls.PublicKey  `codec:"5,pubkey"`
-	Generation  uint32          `codec:"6,generation"`
-	Members     []manifest.Key  `codec:"7,members"` // by seat
-	Leaves      uint32          `codec:"8,leaves"`
-	Width       uint16          `codec:"9,width"`
+	Pool        manifest.Digest `codec:"1,pool_id"`                 // the pool
+	Network     duty.Root       `codec:"2,genesis_validators_root"` // the network
+	ChainID     uint64          `codec:"3,chain_id"`                // from the mandate
+	ValidatorID manifest.Digest `codec:"4,ticket"`                  // the validator
+	Validator   tbls.PublicKey  `codec:"5,pubkey"`                  // its BLS key
+	Generation  uint32          `codec:"6,generation"`              // its newest in the final log
+	Members     []manifest.Key  `codec:"7,members"`                 // by seat
+	Leaves      uint32          `codec:"8,leaves"`                  // from the mandate
+	Width       uint16          `codec:"9,width"`                   // from the mandate
 }
 
 // Digest names the order.

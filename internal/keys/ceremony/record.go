@@ -25,12 +25,13 @@ const (
 	marksFile  = "marks"
 )
 
+// In an operator's `izar/ceremonies/KEY/record`, under AES-256-GCM with a key from its identity's seed.
 var recordFormat = codec.Define[record]("ceremony record", 1)
 
 // record is all that a member stores of a ceremony, but for the table. It never has a run's keys.
 type record struct {
-	Order   Order      `codec:"1,order"`
-	Charter *chartered `codec:"2,charter"`
+	Order   Order      `codec:"1,order"`   // what is to be made
+	Charter *chartered `codec:"2,charter"` // once all four have signed one
 	Pledged bool       `codec:"3,pledged"` // our signature on the draft may have left
 	Halted  bool       `codec:"4,halted"`  // the pool is about to abandon the ceremony
 
@@ -45,10 +46,10 @@ type record struct {
 type chartered struct {
 	// Draft has no signatures. Its key and table are zero unless we have a whole table.
 	Draft   izarkey.Certificate `codec:"1,draft"`
-	Masks   txmss.Keys          `codec:"2,mask_keys"`
-	Coins   txmss.Keys          `codec:"3,coin_keys"`
-	Veils   txmss.Keys          `codec:"4,veil_keys"`
-	VRFSeed vrf.Seed            `codec:"5,vrf_seed"`
+	Masks   txmss.Keys          `codec:"2,mask_keys"` // by the set of seats that lack each
+	Coins   txmss.Keys          `codec:"3,coin_keys"` // likewise
+	Veils   txmss.Keys          `codec:"4,veil_keys"` // likewise
+	VRFSeed vrf.Seed            `codec:"5,vrf_seed"`  // known to all four
 }
 
 // parameter names the charter. It is zero for none.

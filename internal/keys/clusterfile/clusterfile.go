@@ -16,13 +16,13 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-var format = codec.Define("cluster file", 3, codec.Earlier(2, fileFromV2))
+var format = codec.Define("cluster file", 3, codec.Earlier(2, fileFromV2)) // `cluster.json`. Version 2 has only an old log
 
 // File is a pool's log, and the newest certificate of each validator. It has no signature of its own, since the
 // guardian, the validators and the members have signed its parts. It does not show that it is the newest such file.
 type File struct {
-	Log        `codec:"6,log"`
-	Validators []*manifest.Certificate `codec:"3,validators"`
+	Log        `codec:"6,log"`         // all that backs the certificates
+	Validators []*manifest.Certificate `codec:"3,validators"` // each validator's newest certificate
 	Unknown    codec.Unknown
 }
 
@@ -43,10 +43,10 @@ func fileFromV2(old fileV2) File {
 // Only the chain can show that the records are all that there are, and that their times are true. So a reader that has
 // an execution node compares the state's word with the lane's.
 type Log struct {
-	Definition manifest.PoolDefinition `codec:"1,pool_definition"`
-	Genesis    uint32                  `codec:"2,genesis_time"` // counts only if the definition has none
-	Old        []poollog.Decided       `codec:"3,old_log"`      // up to the entry that the lane's opening names
-	Records    []lane.Record           `codec:"4,records"`      // one that its header voids needs no body
+	Definition manifest.PoolDefinition `codec:"1,pool_definition"` // where the log begins
+	Genesis    uint32                  `codec:"2,genesis_time"`    // counts only if the definition has none
+	Old        []poollog.Decided       `codec:"3,old_log"`         // up to the entry that the lane's opening names
+	Records    []lane.Record           `codec:"4,records"`         // one that its header voids needs no body
 }
 
 // Fold verifies the log, and returns what it folds to.

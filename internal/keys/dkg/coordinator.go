@@ -24,9 +24,9 @@ type Fault struct {
 
 // Evidence is what a Byzantine dealer signed in a session: two different dealings, or a bad sealed deal.
 type Evidence struct {
-	Session   Session     `codec:"1,session"`
-	Sightings []Sighting  `codec:"2,sightings"`
-	Sealed    *SealedDeal `codec:"3,sealed_deal"`
+	Session   Session     `codec:"1,session"`       // where the fault was
+	Sightings []Sighting  `codec:"2,sightings"`     // two different dealings
+	Sealed    *SealedDeal `codec:"3,sealed_deal"`   // a bad one
 	Disclosed []byte      `codec:"4,disclosed_key"` // decrypts the sealed deal
 	Unknown   codec.Unknown
 }

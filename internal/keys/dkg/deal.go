@@ -15,25 +15,25 @@ import (
 // Dealing is a dealer's public commitment to its polynomial: the public keys of the values at 0, 1, ..., n. This is
 // equivalent to Feldman's commitment to the coefficients.
 type Dealing struct {
-	Keys      []tbls.PublicKey   `codec:"1,commitment"`
-	Proof     tbls.Proof         `codec:"2,proof"` // that the dealer knows the value at 0, so that it cannot cancel out the other dealers' keys
-	Signature manifest.Signature `codec:"3,signature"`
+	Keys      []tbls.PublicKey   `codec:"1,commitment"` // the public keys of the polynomial's values at 0, 1, ..., n
+	Proof     tbls.Proof         `codec:"2,proof"`      // that the dealer knows the value at 0, so that it cannot cancel out the other dealers' keys
+	Signature manifest.Signature `codec:"3,signature"`  // by the dealer, on the dealing broadcast
 	Unknown   codec.Unknown
 }
 
 // Deal is a dealing with one member's share. The share is in the clear, so only an import's deals travel like
 // this, from the staker to the member. Any other travels as a SealedDeal.
 type Deal struct {
-	Session manifest.Digest `codec:"1,session"`
-	Dealing `codec:"2,dealing"`
-	Share   []byte `codec:"3,share"`
+	Session manifest.Digest     `codec:"1,session"` // the session's digest
+	Dealing `codec:"2,dealing"` // the same for every member
+	Share   []byte              `codec:"3,share"` // one member's value. Secret
 	Unknown codec.Unknown
 }
 
 // Sighting is a short proof that a dealer signed a dealing. Zero stands for none.
 type Sighting struct {
-	Dealing   manifest.Digest    `codec:"1,dealing_digest"`
-	Signature manifest.Signature `codec:"2,signature"`
+	Dealing   manifest.Digest    `codec:"1,dealing_digest"` // with the dealing's signature zeroed, or zeros for none
+	Signature manifest.Signature `codec:"2,signature"`      // the dealer's, on the dealing broadcast
 }
 
 func (d *Dealing) sighting() Sighting {

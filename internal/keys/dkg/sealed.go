@@ -17,11 +17,13 @@ import (
 // which the member made for this one deal. If the deal is bad, the member discloses the private key, and the pool can
 // see who is at fault.
 type DealRequest struct {
-	Session   manifest.Digest    `codec:"1,session"`
-	From      cluster.OperatorID `codec:"2,from"`
-	Dealer    cluster.OperatorID `codec:"3,dealer"`
+	Session manifest.Digest    `codec:"1,session"` // the session's digest
+	From    cluster.OperatorID `codec:"2,from"`    // the member
+	Dealer  cluster.OperatorID `codec:"3,dealer"`  // who is to answer
+	// An X-Wing key made for this one deal: ML-KEM-768 (1,184), then X25519 (32). In evidence that an earlier release wrote,
+	// it is X25519 alone.
 	Key       []byte             `codec:"4,key"`
-	Signature manifest.Signature `codec:"5,signature"`
+	Signature manifest.Signature `codec:"5,signature"` // by the member
 	Unknown   codec.Unknown
 }
 
@@ -38,10 +40,11 @@ func (r DealRequest) signedIn(session manifest.Digest, members manifest.Committe
 
 // SealedDeal is a dealer's answer to a request. Box is the member's share, encrypted to the request's key.
 type SealedDeal struct {
-	Request   DealRequest        `codec:"1,request"`
-	Dealing   Dealing            `codec:"2,dealing"`
+	Request DealRequest `codec:"1,request"` // what is answered
+	Dealing Dealing     `codec:"2,dealing"` // the dealer's
+	// The share under HPKE (the key's KEM, HKDF-SHA-256 and AES-256-GCM), with the request's digest as context.
 	Box       []byte             `codec:"3,box"`
-	Signature manifest.Signature `codec:"4,signature"`
+	Signature manifest.Signature `codec:"4,signature"` // by the dealer
 	Unknown   codec.Unknown
 }
 

@@ -29,11 +29,11 @@ const PoolDealer cluster.OperatorID = 0
 
 // Session is one attempt at a DKG, a resharing or an import, for one validator.
 type Session struct {
-	manifest.ValidatorParameters `codec:"1,parameters"`
-	ValidatorID                  manifest.Digest `codec:"2,ticket"`
+	manifest.ValidatorParameters `codec:"1,parameters"` // what never changes
+	ValidatorID                  manifest.Digest        `codec:"2,ticket"` // the same in every attempt
 	// Attempt is random, so that nothing said in one attempt counts in another.
 	Attempt manifest.Digest    `codec:"3,attempt"`
-	Members manifest.Committee `codec:"4,members"`
+	Members manifest.Committee `codec:"4,members"` // who receives shares
 	// Previous is the generation whose shares are dealt, which need not be the newest. It is nil for a new key or an import.
 	Previous *manifest.Certificate `codec:"5,previous"`
 	Mandate  manifest.Digest       `codec:"6,mandate_digest"` // whose move the session carries out

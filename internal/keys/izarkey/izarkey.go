@@ -20,21 +20,24 @@ import (
 )
 
 // CertificateFormat is that of a Certificate.
-var CertificateFormat = codec.Define[Certificate]("leanXMSS certificate", 1)
+var CertificateFormat = codec.Define[Certificate]("leanXMSS certificate", 1) // signed by the four members that made a leanXMSS key
 
 // mostVRFSlots bounds the work that a key's makers can give a later member, which grows the VRF tree anew.
 const mostVRFSlots = 256 * mandate.MostLeaves
 
 // Certificate says that a charter's four members have made a key. It is public, and never changes.
 type Certificate struct {
+	// The genesis validators root (32), the BLS key (48), four identities (32 each), the anchor epoch (8), the number of
+	// leaves (4), a lane's leaves in each period (2; 0 means 1), the VRF root (40), and 16 hashes (32 each) for each of the
+	// mask, coin and veil keys. Big-endian.
 	Charter txmss.Charter   `codec:"1,charter"`
-	Toss    txmss.Key       `codec:"2,toss"` // with the charter, it gives the key's parameter
-	Key     xmss.PublicKey  `codec:"3,xmss_pubkey"`
-	Table   manifest.Digest `codec:"4,table_hash"` // the SHA-256 of the table's file
+	Toss    txmss.Key       `codec:"2,toss"`        // with the charter, it gives the key's parameter
+	Key     xmss.PublicKey  `codec:"3,xmss_pubkey"` // the key
+	Table   manifest.Digest `codec:"4,table_hash"`  // the SHA-256 of the table's file
 	// The VRF tree is vrf.New's for these two numbers.
-	VRFFrom    uint64               `codec:"5,vrf_first_slot"`
-	VRFSlots   uint64               `codec:"6,vrf_slots"`
-	Signatures []manifest.Signature `codec:"7,signatures,unsigned"` // by seat
+	VRFFrom    uint64               `codec:"5,vrf_first_slot"`      // the first that the VRF tree covers
+	VRFSlots   uint64               `codec:"6,vrf_slots"`           // how many it covers
+	Signatures []manifest.Signature `codec:"7,signatures,unsigned"` // of all four members, by seat. Empty in what they sign
 	// Generation is that of the BLS sharing whose members made the key. The log says who has had each seat since.
 	Generation uint32 `codec:"8,generation"`
 }
@@ -75,10 +78,10 @@ func (c *Certificate) Verify() error {
 
 // Holding is what one member's vault has of a key. Nobody may change one: states of the vault share it.
 type Holding struct {
-	Certificate Certificate `codec:"1,certificate"`
-	Seat        txmss.Seat  `codec:"2,seat"`
-	Masks       txmss.Keys  `codec:"3,mask_keys"`
-	VRFSeed     vrf.Seed    `codec:"4,vrf_seed"`
+	Certificate Certificate `codec:"1,certificate"`         // of the key
+	Seat        txmss.Seat  `codec:"2,seat"`                // ours, from 0 to 3
+	Masks       txmss.Keys  `codec:"3,mask_keys"`           // secret. Each key is under a number with a bit for each seat that lacks it
+	VRFSeed     vrf.Seed    `codec:"4,vrf_seed"`            // secret
 	Possession  []byte      `codec:"5,proof_of_possession"` // the signature at leaf 0, or empty until it is made
 	Seatings    []Seating   `codec:"6,seatings"`            // oldest first
 	Unknown     codec.Unknown
@@ -86,11 +89,11 @@ type Holding struct {
 
 // Seating says who has each seat in one generation of the validator's BLS sharing.
 type Seating struct {
-	Generation uint32         `codec:"1,generation"`
-	Members    []manifest.Key `codec:"2,members"` // by seat
+	Generation uint32         `codec:"1,generation"` // of the validator's BLS sharing
+	Members    []manifest.Key `codec:"2,members"`    // by seat
 	// These are ours. They are empty for a generation in which we do not sign.
-	Coins txmss.Keys `codec:"3,coin_keys"`
-	Veils txmss.Keys `codec:"4,veil_keys"`
+	Coins txmss.Keys `codec:"3,coin_keys"` // secret. Empty if we do not sign in this generation
+	Veils txmss.Keys `codec:"4,veil_keys"` // likewise
 	// Unconfirmed says that those are still to come, or that one rests on a single member's word. We then go on asking.
 	Unconfirmed bool `codec:"100,unconfirmed"`
 	Unknown     codec.Unknown

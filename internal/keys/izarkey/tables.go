@@ -20,13 +20,17 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
+// Layout: A leanXMSS key's files
+//
+// A leanXMSS key's files lie in `izar/`, and are public. `KEY.table` has, for each leaf, a salt (32) and 80 chains of 4
+// values (20 each), all but each chain's last under a mask. `KEY.tree` can be computed again. It has the key's tree by
+// levels from the leaves up, with at least two nodes (20 each) in each of 32 levels, and then a root (40) of the VRF tree
+// for each 1,024 slots.
+
 // Dir is the name of the tables' folder, in an operator's.
 const Dir = "izar"
 
-// Tables is the path of a folder with two public files for each key.
-//
-//	KEY.table  each leaf's txmss.Entry, in order, and nothing else. With no copy of it, the key is lost
-//	KEY.tree   the nodes of the key's tree, and then the VRF tree's batch roots. It can be computed again
+// Tables is the path of a folder with two public files for each key. With no copy of its table, a key is lost.
 type Tables string
 
 // TablesIn returns the tables of an operator's folder.

@@ -34,14 +34,14 @@ var (
 
 // CeremonyOrder has a member begin the ceremony of one of the validators that a mandate names.
 type CeremonyOrder struct {
-	Mandate     mandate.Mandate `codec:"1,mandate"`
-	ValidatorID manifest.Digest `codec:"2,ticket"`
+	Mandate     mandate.Mandate `codec:"1,mandate"` // it orders ceremonies
+	ValidatorID manifest.Digest `codec:"2,ticket"`  // one of its validators
 }
 
 // CeremonyCall offers a connection for a ceremony's next meeting.
 type CeremonyCall struct {
-	Validator tbls.PublicKey  `codec:"1,pubkey"`
-	Order     manifest.Digest `codec:"2,order_digest"`
+	Validator tbls.PublicKey  `codec:"1,pubkey"`       // the validator's BLS key
+	Order     manifest.Digest `codec:"2,order_digest"` // of the caller's ceremony order
 }
 
 // Stage is what a member of a ceremony is doing.
@@ -59,27 +59,27 @@ const (
 
 // CeremonyProgress is a member's own word on an unfinished ceremony. An operator's status has it too.
 type CeremonyProgress struct {
-	Validator tbls.PublicKey  `codec:"1,pubkey" json:"pubkey"`
-	Order     manifest.Digest `codec:"2,order_digest" json:"-"`
-	Stage     Stage           `codec:"3,stage" json:"stage"`
-	Leaves    uint32          `codec:"4,leaves" json:"leaves"`
-	Made      uint32          `codec:"5,leaves_made" json:"leaves_made"`
+	Validator tbls.PublicKey  `codec:"1,pubkey" json:"pubkey"`                   // the validator's BLS key
+	Order     manifest.Digest `codec:"2,order_digest" json:"-"`                  // of the ceremony order
+	Stage     Stage           `codec:"3,stage" json:"stage"`                     // `meeting`, `charter`, `leaves`, `certificate`, `proof` or `halted`
+	Leaves    uint32          `codec:"4,leaves" json:"leaves"`                   // the key's size
+	Made      uint32          `codec:"5,leaves_made" json:"leaves_made"`         // so far
 	PerHour   uint32          `codec:"6,leaves_per_hour" json:"leaves_per_hour"` // in the present run
 	// Stalled is the time since the ceremony last came further than ever, and Futile the meetings that have failed since.
 	Stalled time.Duration `codec:"7,stalled_ns" json:"stalled_ns"`
-	Futile  uint32        `codec:"8,futile_meetings" json:"futile_meetings"`
-	Pledged bool          `codec:"9,pledged" json:"-"`                  // it has signed a certificate
-	Problem string        `codec:"10,problem" json:"problem,omitempty"` // the last failure, unless leaves are being made
+	Futile  uint32        `codec:"8,futile_meetings" json:"futile_meetings"` // those that have failed since
+	Pledged bool          `codec:"9,pledged" json:"-"`                       // it has signed a certificate
+	Problem string        `codec:"10,problem" json:"problem,omitempty"`      // the last failure, unless leaves are being made
 	Unknown codec.Unknown `json:"-"`
 }
 
 // CeremonyStanding is what a member has of a certified key. Each field is empty until the member has it.
 type CeremonyStanding struct {
-	Certificate *izarkey.Certificate `codec:"1,certificate"`
+	Certificate *izarkey.Certificate `codec:"1,certificate"` // of the key in the member's vault
 	// These are its shares of the proof of possession, until it has the proof.
 	CoinShare  []byte `codec:"2,coin_share"`
-	Partial    []byte `codec:"3,partial"`
-	Possession []byte `codec:"4,proof_of_possession"`
+	Partial    []byte `codec:"3,partial"`             // likewise
+	Possession []byte `codec:"4,proof_of_possession"` // empty until it is made
 	// Incomplete says that it has stored the key, but lacks the newest generation's secrets, or a sound table.
 	Incomplete bool `codec:"5,incomplete"`
 	Unknown    codec.Unknown

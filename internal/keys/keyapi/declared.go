@@ -11,6 +11,7 @@ import (
 type Declared struct {
 	Name     string
 	Question reflect.Type
+	Answer   reflect.Type
 	// Read returns a pointer to a decoded question.
 	Read func(codec.Raw) (any, error)
 }
@@ -23,7 +24,7 @@ func declare[Q, A any](name string, most int) Step[Q, A] {
 		question, err := decode[Q](encoded, most)
 		return &question, err
 	}
-	declared = append(declared, Declared{name, reflect.TypeFor[Q](), read})
+	declared = append(declared, Declared{name, reflect.TypeFor[Q](), reflect.TypeFor[A](), read})
 	return Step[Q, A]{name, most}
 }
 

@@ -4,6 +4,10 @@
 // Requests travel on a TLS connection that the pool's hot key, or its reader key, has authenticated. The handshake
 // includes fresh randomness from the operator. So no request can be replayed on another connection, not even to an
 // operator that has lost its disk.
+//
+// The steps that read the log, or show what an operator holds and how it is doing, are open to the pool's reader key and
+// to its operators. `join-ceremony` takes one of the ceremony's members, and `fetch-table` the hot key or a member of any
+// of the validator's generations. `check-seat` and `fetch-seat` take a member of the leanXMSS key. All others take the hot key.
 package keyapi
 
 import (
@@ -37,8 +41,8 @@ const (
 
 // The formats of a request and a response. The questions and answers inside them are covered by Version.
 var (
-	RequestFormat  = codec.Define[Request]("pool request", 2)
-	ResponseFormat = codec.Define[Response]("operator response", 1)
+	RequestFormat  = codec.Define[Request]("pool request", 2)       // on a pool's connection, after its length in four bytes
+	ResponseFormat = codec.Define[Response]("operator response", 1) // on a pool's connection, after its length in four bytes
 )
 
 // Conn is a connection between a pool and an operator. It carries one request at a time.
@@ -66,8 +70,8 @@ func Undecoded(name string) Step[codec.Raw, codec.Raw] {
 
 // Result answers one question, or says why not.
 type Result[A any] struct {
-	Answer  A      `codec:"1,answer"`
-	Refusal string `codec:"2,refusal"`
+	Answer  A      `codec:"1,answer"`  // of the step's type, or null after a refusal
+	Refusal string `codec:"2,refusal"` // why not, or empty
 	Unknown codec.Unknown
 }
 
@@ -87,14 +91,16 @@ func (r Result[A]) Err() error {
 
 // Request is a step as the operator reads it.
 type Request struct {
-	Step      string      `codec:"1,step"`
+	Step string `codec:"1,step"` // the step's name
+	// Of the step's type: at most 8,192, each of at most 24 KiB, or 48 for a mandate of exits. A step of the log has one, of
+	// at most 1 MiB.
 	Questions []codec.Raw `codec:"3,questions"`
 	Unknown   codec.Unknown
 }
 
 // Response has a result for each question of a request. A refusal comes with no answer.
 type Response struct {
-	Results []Result[codec.Raw] `codec:"1,results"`
+	Results []Result[codec.Raw] `codec:"1,results"` // one for each question
 	Unknown codec.Unknown
 }
 

@@ -23,18 +23,18 @@ const RunBytes = maxWithEntries / 2
 
 // Readings is how far an operator has read a pool's lane. It comes with no proof.
 type Readings struct {
-	Lane      anchor.Lane `codec:"1,lane"` // zero while the operator lacks the end of the pool's old log
-	Final     anchor.Tip  `codec:"2,final"`
-	Head      anchor.Tip  `codec:"3,head"`
-	Reach     duty.Epoch  `codec:"4,reach"`
-	HeadEpoch duty.Epoch  `codec:"5,head_epoch"`
-	Problem   string      `codec:"6,problem"` // the cause for which its last reading failed, or empty
+	Lane      anchor.Lane `codec:"1,lane"`       // zero while the operator lacks the end of the pool's old log
+	Final     anchor.Tip  `codec:"2,final"`      // as of the finalised block
+	Head      anchor.Tip  `codec:"3,head"`       // as of the head
+	Reach     duty.Epoch  `codec:"4,reach"`      // the epoch of the slot after the finalised block
+	HeadEpoch duty.Epoch  `codec:"5,head_epoch"` // that of the head
+	Problem   string      `codec:"6,problem"`    // the cause for which its last reading failed, or empty
 }
 
 // HeadersWanted is the arguments of [lane.Source.Headers].
 type HeadersWanted struct {
-	End  anchor.Tip `codec:"1,end"`
-	Have uint64     `codec:"2,have"`
+	End  anchor.Tip `codec:"1,end"`  // the tip at which the answer must end
+	Have uint64     `codec:"2,have"` // how many first headers the caller believes that it has
 }
 
 // LogSource is an operator as a [lane.Source]. The function returns a connection on which that operator was greeted.

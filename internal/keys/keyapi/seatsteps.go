@@ -16,25 +16,25 @@ var (
 
 // SeatChallenge asks about one generation.
 type SeatChallenge struct {
-	GenerationName `codec:"1,generation"`
-	Challenge      [32]byte `codec:"2,challenge"`
+	GenerationName `codec:"1,generation"` // whose secrets are to be proved
+	Challenge      [32]byte               `codec:"2,challenge"` // random
 }
 
 // SeatProof has txmss.Keys.Prove for each kind of key.
 type SeatProof struct {
-	Masks    [32]byte `codec:"1,mask_proof"`
-	Coins    [32]byte `codec:"2,coin_proof"`
-	Veils    [32]byte `codec:"3,veil_proof"`
-	HasTable bool     `codec:"4,has_table"`
+	Masks    [32]byte `codec:"1,mask_proof"` // an HMAC of the challenge and the prover, under the mask keys that both seats have
+	Coins    [32]byte `codec:"2,coin_proof"` // likewise
+	Veils    [32]byte `codec:"3,veil_proof"` // likewise
+	HasTable bool     `codec:"4,has_table"`  // the prover has read its whole table, and found it sound
 }
 
 // SeatSecrets is what one member can give to another.
 type SeatSecrets struct {
-	Certificate izarkey.Certificate `codec:"1,certificate"`
-	Possession  []byte              `codec:"2,proof_of_possession"`
-	VRFSeed     vrf.Seed            `codec:"3,vrf_seed"`
-	Masks       txmss.Keys          `codec:"4,mask_keys"`
+	Certificate izarkey.Certificate `codec:"1,certificate"`         // of the key
+	Possession  []byte              `codec:"2,proof_of_possession"` // or empty
+	VRFSeed     vrf.Seed            `codec:"3,vrf_seed"`            // secret
+	Masks       txmss.Keys          `codec:"4,mask_keys"`           // secret. Those that both seats have
 	// These are empty unless the giver signs in that generation.
 	Coins txmss.Keys `codec:"5,coin_keys"`
-	Veils txmss.Keys `codec:"6,veil_keys"`
+	Veils txmss.Keys `codec:"6,veil_keys"` // likewise
 }

@@ -41,49 +41,49 @@ var (
 
 // GenerationName names one generation of one of the pool's validators.
 type GenerationName struct {
-	ValidatorID manifest.Digest `codec:"1,ticket"`
-	Generation  uint32          `codec:"2,generation"`
+	ValidatorID manifest.Digest `codec:"1,ticket"`     // the validator
+	Generation  uint32          `codec:"2,generation"` // its number
 }
 
 // Opening asks an operator to take part in a session.
 type Opening struct {
-	dkg.Session `codec:"1,session"`
-	Import      *dkg.Deal `codec:"2,import_deal"`
+	dkg.Session `codec:"1,session"` // the session to join
+	Import      *dkg.Deal           `codec:"2,import_deal"` // the staker's deal, for an import
 	Unknown     codec.Unknown
 }
 
 // Joining is an operator's answer to an Opening.
 type Joining struct {
-	Deals    bool              `codec:"1,deals"`
-	WhyNot   string            `codec:"2,why_no_deal"`
-	Requests []dkg.DealRequest `codec:"3,deal_requests"`
+	Deals    bool              `codec:"1,deals"`         // the operator deals in this session
+	WhyNot   string            `codec:"2,why_no_deal"`   // from a former member that does not
+	Requests []dkg.DealRequest `codec:"3,deal_requests"` // one for each other dealer
 	Unknown  codec.Unknown
 }
 
 // Choice tells a member the places of the dealers whose deals count.
 type Choice struct {
-	Session manifest.Digest `codec:"1,session"`
-	Dealers []int           `codec:"2,dealers"`
+	Session manifest.Digest `codec:"1,session"` // the session's digest
+	Dealers []int           `codec:"2,dealers"` // the places of the dealers that count
 	Unknown codec.Unknown
 }
 
 // Receipt is a member's signature on a sharing, which says that the member's share is on disk.
 type Receipt struct {
-	Sharing   manifest.Sharing   `codec:"1,sharing"`
-	Signature manifest.Signature `codec:"2,signature"`
+	Sharing   manifest.Sharing   `codec:"1,sharing"`   // of the share that is on disk
+	Signature manifest.Signature `codec:"2,signature"` // by the member
 	Unknown   codec.Unknown
 }
 
 // SharingName names one sharing of a validator.
 type SharingName struct {
-	PublicKey tbls.PublicKey  `codec:"1,pubkey"`
-	Digest    manifest.Digest `codec:"2,sharing_digest"`
+	PublicKey tbls.PublicKey  `codec:"1,pubkey"`         // the validator's key
+	Digest    manifest.Digest `codec:"2,sharing_digest"` // the sharing
 }
 
 // SwitchRequest shows a new member the receipts of a sharing: every member's for a new key, and otherwise a threshold.
 type SwitchRequest struct {
-	SharingName `codec:"1,sharing"`
-	Receipts    []manifest.Signature `codec:"2,receipts"` // by place; zero is none
+	SharingName `codec:"1,sharing"`  // whose switch is to be proved
+	Receipts    []manifest.Signature `codec:"2,receipts"` // by place, or zeros: every member's for a new key, and otherwise a threshold
 	Unknown     codec.Unknown
 }
 
@@ -95,8 +95,8 @@ type Committed struct {
 
 // SwitchQuestion asks about the switch that begins a generation.
 type SwitchQuestion struct {
-	GenerationName `codec:"1,generation"`
-	WantsSharing   bool `codec:"2,wants_sharing"`
+	GenerationName `codec:"1,generation"` // the one that the switch begins
+	WantsSharing   bool                   `codec:"2,wants_sharing"` // the caller lacks it
 	// WantsProof asks a new member to prove that it holds its share in this epoch. Only a former member gets that.
 	WantsProof bool `codec:"3,wants_proof"`
 	Unknown    codec.Unknown
@@ -107,11 +107,11 @@ type SwitchProgress struct {
 	Word anchor.Word `codec:"1,word"` // just after the switch's record
 	// Certificate is that of this generation, or else of a later one. With a certificate, the other fields are zero.
 	Certificate *manifest.Certificate `codec:"2,certificate"`
-	Sharing     *manifest.Sharing     `codec:"3,sharing"`
+	Sharing     *manifest.Sharing     `codec:"3,sharing"`     // if it was wanted
 	Proof       tbls.Signature        `codec:"4,share_proof"` // or zero
 	// Handovers are those that it has for the watermark of the epoch From.
 	From      duty.Epoch          `codec:"5,from_epoch"`
-	Handovers []manifest.Handover `codec:"6,handovers"`
-	Waits     string              `codec:"7,waits"` // why it has not handed over in this epoch, if it is a former member
+	Handovers []manifest.Handover `codec:"6,handovers"` // those that the operator has
+	Waits     string              `codec:"7,waits"`     // why it has not handed over in this epoch, if it is a former member
 	Unknown   codec.Unknown
 }

@@ -72,6 +72,6 @@ func (l Lane) cipher() cipher.AEAD {
 
 // Record is a header, and its body if the reader has fetched that.
 type Record struct {
-	Header anchor.Header `codec:"1,header"`
-	Body   []byte        `codec:"2,body"`
+	Header anchor.Header `codec:"1,header"` // what the word covers
+	Body   []byte        `codec:"2,body"`   // empty if the header voids the record
 }

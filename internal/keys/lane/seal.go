@@ -8,6 +8,19 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 )
 
+// Layout: A record of the lane
+//
+// A labelled hash is the SHA-256 of the label, a zero byte and the parts.
+//
+//   - The lane's id and the log key: the hashes of the pool's id, labelled `splitkey lane` and `splitkey log key`.
+//   - A body: a nonce (24), and a `lane entry` of at most 64 KiB under XChaCha20-Poly1305 with the log key.
+//   - A seal: the scheme (1; 1 is Ed25519), the key (32), and its signature (64) on the hash of the lane's id and the
+//     body's SHA-256, labelled `splitkey seal`.
+//   - The word: at first zeros. After each record, the SHA-256 of the word, the block's time (8), the body's size (4), the
+//     body's SHA-256 and the seal.
+//   - A switch's proof: BLS on the `switch proof` record, under the tag
+//     `SPLITKEY_SWITCH_BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_AUG_`.
+
 // Scheme is a signature scheme's number. It is a seal's first byte, and decides how the rest is read.
 type Scheme uint8
 

@@ -16,14 +16,14 @@ const (
 // Ceremony lets some validators' committees make leanXMSS keys. Like an exit it takes no record, so it counts only for
 // one hot key, and only for a time. A ceremony that has begun goes on after that.
 type Ceremony struct {
-	Validators []Named `codec:"1,validators"`
-	Leaves     uint32  `codec:"2,leaves"`
-	ChainID    uint64  `codec:"3,chain_id"` // which the proofs of possession name
+	Validators []Named `codec:"1,validators"` // whose committees may make a key
+	Leaves     uint32  `codec:"2,leaves"`     // a power of two, from 2^4 to 2^20
+	ChainID    uint64  `codec:"3,chain_id"`   // which the proofs of possession name
 	// AcceptsUnaudited is the guardian's word that it knows that the construction has had no audit. Mainnet needs it.
 	AcceptsUnaudited bool       `codec:"4,accepts_unaudited"`
-	HotKey           SigningKey `codec:"5,hot_key"`
-	Until            Moment     `codec:"6,until"`
-	Width            uint16     `codec:"7,width"` // as in txmss.Layout
+	HotKey           SigningKey `codec:"5,hot_key"` // the only one for which it counts
+	Until            Moment     `codec:"6,until"`   // in Unix milliseconds; no ceremony begins later
+	Width            uint16     `codec:"7,width"`   // how many leaves each lane has in a period
 }
 
 // Epochs returns how long each key lasts.

@@ -17,9 +17,9 @@ const maxDelegatedOperators = 4096
 // Delegation lets one key sign Create and Exit orders in the guardian's place, within these terms.
 // A later delegation to the same key replaces it, and counts from zero.
 type Delegation struct {
-	Key    SigningKey `codec:"1,key"`
-	Until  Moment     `codec:"2,until"`
-	Payees []Payee    `codec:"3,payees"`
+	Key    SigningKey `codec:"1,key"`    // which may sign creations and exits, as a mandate's only signer
+	Until  Moment     `codec:"2,until"`  // its last moment, in Unix milliseconds
+	Payees []Payee    `codec:"3,payees"` // at most 256
 
 	Validators uint32               `codec:"4,validators"` // how many it may create
 	Operators  []cluster.OperatorID `codec:"5,operators"`  // those to which it may give seats
@@ -33,8 +33,8 @@ type Delegation struct {
 
 // Payee is a withdrawal address, and the one fee recipient that its new validators have.
 type Payee struct {
-	Withdrawal   duty.Address `codec:"1,withdrawal_address"`
-	FeeRecipient duty.Address `codec:"2,fee_recipient"` // zero for the pool's
+	Withdrawal   duty.Address `codec:"1,withdrawal_address"` // one of the pool's
+	FeeRecipient duty.Address `codec:"2,fee_recipient"`      // that of each new validator with this address; zeros follow the pool
 }
 
 // Payee returns the payee with a withdrawal address.

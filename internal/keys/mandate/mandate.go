@@ -18,23 +18,23 @@ import (
 )
 
 // Format is for whoever stores a mandate by itself.
-var Format = codec.Define[Mandate]("lane mandate", 1)
+var Format = codec.Define[Mandate]("lane mandate", 1) // signed; that digest also names it
 
 // Mandate is an order that the guardian has signed.
 type Mandate struct {
-	Pool manifest.Digest `codec:"1,pool_id"`
+	Pool manifest.Digest `codec:"1,pool_id"` // the pool
 	// Previous is the last chained mandate in the log, or the pool's id if there is none. It is zero unless the order
 	// is chained.
-	Previous   manifest.Digest `codec:"2,previous_mandate"`
-	Order      `codec:"3,order"`
-	Signatures []Signature `codec:"4,signatures,unsigned"`
+	Previous   manifest.Digest   `codec:"2,previous_mandate"`
+	Order      `codec:"3,order"` // what is to be done
+	Signatures []Signature       `codec:"4,signatures,unsigned"` // at most 16. A mandate is signed with this list empty
 	Original   codec.Original
 }
 
 // Signature is one guardian key's signature on a mandate. It is in that key's scheme.
 type Signature struct {
-	Key       SigningKey         `codec:"1,key"`
-	Signature manifest.Signature `codec:"2,signature"`
+	Key       SigningKey         `codec:"1,key"`       // one of the guardian's keys
+	Signature manifest.Signature `codec:"2,signature"` // by that key, in that key's scheme
 }
 
 // Digest names the mandate, whoever has signed it so far.

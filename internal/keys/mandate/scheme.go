@@ -27,8 +27,8 @@ func (s Scheme) Check(needed Scheme) error {
 
 // ValidatorKey is a validator's public key. It is zero for a key that is yet to be made.
 type ValidatorKey struct {
-	Scheme Scheme         `codec:"1,scheme"`
-	BLS    tbls.PublicKey `codec:"2,bytes"`
+	Scheme Scheme         `codec:"1,scheme"` // 2, for BLS; or 0 for a key that is yet to be made
+	BLS    tbls.PublicKey `codec:"2,bytes"`  // the key, or zeros
 }
 
 // BLS returns a key as a record names it. Zero stays zero.
@@ -43,8 +43,8 @@ func (k ValidatorKey) String() string { return k.BLS.String() }
 
 // SigningKey is a hot key or a guardian key.
 type SigningKey struct {
-	Scheme  Scheme       `codec:"1,scheme"`
-	Ed25519 manifest.Key `codec:"2,bytes"`
+	Scheme  Scheme       `codec:"1,scheme"` // 1, for Ed25519
+	Ed25519 manifest.Key `codec:"2,bytes"`  // the key
 }
 
 // Ed25519 returns a key as a record names it.

@@ -20,11 +20,11 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-var format = codec.Define[File]("lane mandate file", 1)
+var format = codec.Define[File]("lane mandate file", 1) // what an offline guardian signs
 
 // File holds mandates for one pool. They are all exits, or none is.
 type File struct {
-	Mandates []mandate.Mandate `codec:"1,mandates"`
+	Mandates []mandate.Mandate `codec:"1,mandates"` // in their order
 	// Log is the pool's log up to the draft, if that reshares, withdraws or gives up. It shows who holds each key now.
 	Log *clusterfile.Log `codec:"3,log"`
 	// Notices has a record for each notice, with the signatures so far, under the seal of the last signer. So the
@@ -35,8 +35,8 @@ type File struct {
 
 // Sealed is a record that anybody may send.
 type Sealed struct {
-	Seal []byte `codec:"1,seal"`
-	Body []byte `codec:"2,body"`
+	Seal []byte `codec:"1,seal"` // by a guardian key
+	Body []byte `codec:"2,body"` // the encrypted entry
 }
 
 // ErrOfOldLog says that a file holds mandates for the log that witnesses decided.

@@ -12,15 +12,17 @@ import (
 )
 
 // CertificateFormat is for whoever stores a certificate by itself.
+// Has no signature of its own: the members have signed its parts, and the log must back it. One of the old log keeps
+// version 2.
 var CertificateFormat = codec.Define("certificate", 3, codec.StillWritten(2, certificateFromV2, certificateToV2))
 
 // Certificate shows that a sharing may sign over a watermark. It counts only if its pool's log backs it.
 type Certificate struct {
-	Sharing `codec:"1,sharing"`
+	Sharing `codec:"1,sharing"` // what is put in force
 	// Receipts are by place. A generated key's first sharing needs every member's, since a thief of the hot key can
 	// log a key of its own. For any other sharing the proof in its switch stands for them, and there may be none.
 	Receipts  []Signature `codec:"2,receipts"`
-	Handovers []Handover  `codec:"3,handovers"`
+	Handovers []Handover  `codec:"3,handovers"` // of a threshold of the former members, each for exactly `low_watermark`
 	// LowWatermark is the one that the handovers name, and its Target is the first epoch of these members.
 	// Generation 0 has no handovers, and has its History here.
 	LowWatermark duty.Watermark `codec:"4,low_watermark"`
@@ -28,8 +30,8 @@ type Certificate struct {
 	History duty.Watermark `codec:"8,history"`
 
 	// OfOldLog marks a certificate for a sharing that witnesses have logged: see certificate_v2.go.
-	OfOldLog bool       `codec:"9,of_old_log"`
-	Owner    tbls.Proof `codec:"7,owner_proof"` // only for an import of the old log
+	OfOldLog bool       `codec:"9,of_old_log"`  // such a one is written in version 2, which lacks this field and `history`
+	Owner    tbls.Proof `codec:"7,owner_proof"` // for an import of the old log: a Schnorr proof by the whole key. Otherwise zeros
 	Unknown  codec.Unknown
 	Original codec.Original
 }

@@ -14,7 +14,8 @@ import (
 // and an import's has its owner's proof. The structs in this file never change again.
 
 var (
-	oldHandoverFormat     = codec.Define[oldHandoverStatement]("generation handover", 1)
+	oldHandoverFormat = codec.Define[oldHandoverStatement]("generation handover", 1) // of the old log: signed by a former member
+	// Of the old log: its digest is the context of a certificate's `owner_proof`.
 	importWatermarkFormat = codec.Define[importWatermark]("import low watermark", 1)
 )
 
@@ -41,11 +42,11 @@ func certificateToV2(c Certificate) (_ certificateV2, fits bool) {
 
 // oldHandoverStatement gives a key's next generation to one list of members. It names no sharing.
 type oldHandoverStatement struct {
-	Pool       Digest         `codec:"1,pool_id"`
-	PublicKey  tbls.PublicKey `codec:"2,pubkey"`
-	Generation uint32         `codec:"3,generation"`
-	Members    Committee      `codec:"4,members"`
-	Watermark  duty.Watermark `codec:"5,watermark"`
+	Pool       Digest         `codec:"1,pool_id"`    // the pool
+	PublicKey  tbls.PublicKey `codec:"2,pubkey"`     // the validator's key
+	Generation uint32         `codec:"3,generation"` // the new generation
+	Members    Committee      `codec:"4,members"`    // the one list that may have the new generation
+	Watermark  duty.Watermark `codec:"5,watermark"`  // all that the former member has signed, or will sign, lies under this
 }
 
 func (s *Sharing) oldHandoverDigest(watermark duty.Watermark) Digest {
@@ -59,8 +60,8 @@ func (s *Sharing) SignOldHandover(from cluster.OperatorID, identity ed25519.Priv
 
 // importWatermark is the statement by which the owner of an imported key chose its low watermark.
 type importWatermark struct {
-	Sharing      Digest         `codec:"1,sharing_digest"`
-	LowWatermark duty.Watermark `codec:"2,low_watermark"`
+	Sharing      Digest         `codec:"1,sharing_digest"` // the imported key's sharing
+	LowWatermark duty.Watermark `codec:"2,low_watermark"`  // as the key's owner chose it
 }
 
 // ownerStatement is the context of the Owner proof.

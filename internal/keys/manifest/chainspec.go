@@ -8,12 +8,12 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-var fingerprintFormat = codec.Define[fingerprinted]("chain spec fingerprint", 1)
+var fingerprintFormat = codec.Define[fingerprinted]("chain spec fingerprint", 1) // the first 12 bytes of its digest are what people compare
 
 // fingerprinted is all that a person confirms about a network.
 type fingerprinted struct {
-	Network duty.Network   `codec:"1,network"`
-	Spec    duty.ChainSpec `codec:"2,chain_spec"`
+	Network duty.Network   `codec:"1,network"`    // the chain
+	Spec    duty.ChainSpec `codec:"2,chain_spec"` // its chain spec
 }
 
 // Fingerprint returns a short name for a network with its chain spec, which people can compare by any route.

@@ -10,8 +10,8 @@ import (
 
 // Member is an operator in a committee. Its id is unique only within its pool.
 type Member struct {
-	ID       cluster.OperatorID `codec:"1,id"`
-	Identity Key                `codec:"2,identity"`
+	ID       cluster.OperatorID `codec:"1,id"`       // the operator's id, which is unique only within a pool
+	Identity Key                `codec:"2,identity"` // the operator's Ed25519 key
 }
 
 // Committee lists members. The one at place k holds the share at x = k+1.

@@ -15,6 +15,10 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
+// Layout: A pool's reader key
+//
+// A pool's reader key is the Ed25519 key whose seed is the SHA-256 of `splitkey reader key` and the pool's id (32).
+
 const (
 	// DefaultDelay is how long a new operator or a new guardian waits, unless the pool says otherwise.
 	DefaultDelay = 72 * time.Hour
@@ -25,12 +29,12 @@ const (
 	MaxGuardianKeys = 16
 )
 
-var poolDefinitionFormat = codec.Define[PoolDefinition]("pool definition", 2)
+var poolDefinitionFormat = codec.Define[PoolDefinition]("pool definition", 2) // `definition.json` and `pools/*.json`; signed
 
 // Guardian is the keys that sign a pool's mandates. Any Threshold of them are its quorum.
 type Guardian struct {
-	Threshold int   `codec:"1,threshold"`
-	Keys      []Key `codec:"2,keys"`
+	Threshold int   `codec:"1,threshold"` // how many of the keys must sign a mandate
+	Keys      []Key `codec:"2,keys"`      // at most 16 Ed25519 keys
 }
 
 // Check returns why these keys cannot be the guardian of a pool with this hot key.
@@ -61,19 +65,19 @@ func CheckDelay(delay time.Duration) error {
 // PoolDefinition is where a pool's log begins. An operator agrees to it when it serves the pool. It never changes: the
 // fields from HotKey to Policy only say how the pool began, and later entries replace them.
 type PoolDefinition struct {
-	Name       string         `codec:"1,name"`
-	Network    duty.Network   `codec:"2,network"`
-	ChainSpec  duty.ChainSpec `codec:"10,chain_spec"`        // see SpecWithGenesis
+	Name       string         `codec:"1,name"`               // the pool's name
+	Network    duty.Network   `codec:"2,network"`            // the chain
+	ChainSpec  duty.ChainSpec `codec:"10,chain_spec"`        // with a genesis time of 0 if the pool is older than its test network
 	Withdrawal duty.Address   `codec:"5,withdrawal_address"` // later entries can add others
 
-	HotKey    Key                  `codec:"11,hot_key"`
-	Guardian  Guardian             `codec:"12,guardian"`
-	Operators []OperatorRecord     `codec:"13,operators"`
-	Witnesses []cluster.OperatorID `codec:"14,witnesses"` // none in a new pool: see HasOldLog
-	Delay     time.Duration        `codec:"15,delay_ns"`
-	Policy    Policy               `codec:"16,policy"`
+	HotKey    Key                  `codec:"11,hot_key"`   // the first Ed25519 key that carries out mandates
+	Guardian  Guardian             `codec:"12,guardian"`  // the first guardian
+	Operators []OperatorRecord     `codec:"13,operators"` // the first operators, who do not wait for the delay
+	Witnesses []cluster.OperatorID `codec:"14,witnesses"` // none, unless the pool began with the old log
+	Delay     time.Duration        `codec:"15,delay_ns"`  // the first delay
+	Policy    Policy               `codec:"16,policy"`    // the first policy
 
-	Signature Signature `codec:"8,signature,unsigned"` // the hot key's
+	Signature Signature `codec:"8,signature,unsigned"` // by `hot_key`. The digest that it signs is the pool's id
 	Unknown   codec.Unknown
 	Original  codec.Original
 }

@@ -127,7 +127,7 @@ func TestADefinitionFromBeforeTheLogIsRefusedInPlainWords(t *testing.T) {
 	}
 }
 
-// Another program must be able to check a signature from docs/formats.md alone.
+// Another program must be able to check a signature from docs/formats.md and its reference alone.
 func TestASignatureCoversTheRecordWithItsSignatureZeroed(t *testing.T) {
 	record := signedSamples(samples.LaterField).definition.Operators[0]
 	digest := sha256.Sum256(bytes.Replace(OperatorRecordFormat.Encode(&record), record.Signature[:], make([]byte, ed25519.SignatureSize), 1))

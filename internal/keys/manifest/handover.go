@@ -10,7 +10,7 @@ import (
 )
 
 // The statement is never stored. It is built again to check a handover, so its version can never rise.
-var handoverFormat = codec.Define[HandoverStatement]("switch handover", 1)
+var handoverFormat = codec.Define[HandoverStatement]("switch handover", 1) // signed by a former member
 
 // WatermarkOf returns the one watermark at which a generation can be handed over for an epoch.
 //
@@ -30,14 +30,16 @@ func WatermarkOf(epoch duty.Epoch, slotsPerEpoch uint64) duty.Watermark {
 //
 // The digest fixes the pool, the key and the generation. So a member can sign by the log alone, with no sharing at hand.
 type HandoverStatement struct {
-	Sharing   Digest         `codec:"1,sharing_digest"`
+	Sharing Digest `codec:"1,sharing_digest"` // the one sharing that may succeed. It names the pool, the key and the generation
+	// That of an epoch W: source W − 2, target W, and W's first slot. All that the former member has signed, or will sign,
+	// lies under it.
 	Watermark duty.Watermark `codec:"2,watermark"`
 }
 
 // Handover is a former member's signature on a HandoverStatement.
 type Handover struct {
-	From      cluster.OperatorID `codec:"1,from"`
-	Signature Signature          `codec:"2,signature"`
+	From      cluster.OperatorID `codec:"1,from"`      // the former member
+	Signature Signature          `codec:"2,signature"` // by the former member, on the handover statement
 }
 
 // Sign returns a former member's handover.

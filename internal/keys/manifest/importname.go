@@ -5,8 +5,8 @@ import "github.com/splitkey/splitkey/internal/eth/duty"
 // ImportName tells one import of a key from every other. A second import may keep the sharing and raise only the low
 // watermark, so the sharing's digest alone does not. The name is what the key's owner signs in the certificate.
 type ImportName struct {
-	Sharing      Digest         `codec:"1,sharing_digest"`
-	LowWatermark duty.Watermark `codec:"2,low_watermark"`
+	Sharing      Digest         `codec:"1,sharing_digest"` // the imported key's sharing
+	LowWatermark duty.Watermark `codec:"2,low_watermark"`  // of this import; a later one of the same sharing has a higher one
 }
 
 // ImportName returns the name of the import that a certificate is for, or zero if it is for none.

@@ -16,11 +16,11 @@ type Policy duty.Policy
 
 // OwnPolicy is where one validator departs from its pool's policy. A zero field follows the pool.
 type OwnPolicy struct {
-	FeeRecipient duty.Address     `codec:"1,fee_recipient"`
-	Graffiti     string           `codec:"2,graffiti"`
-	Builder      BuilderChoice    `codec:"100,builder,critical"`
-	Builders     duty.BuilderList `codec:"101,builders,critical"`
-	GasLimit     uint64           `codec:"102,gas_limit,critical"`
+	FeeRecipient duty.Address     `codec:"1,fee_recipient"`        // zeros follow the pool
+	Graffiti     string           `codec:"2,graffiti"`             // empty follows the pool
+	Builder      BuilderChoice    `codec:"100,builder,critical"`   // 1 takes builders' blocks, and 2 takes none; absent follows the pool
+	Builders     duty.BuilderList `codec:"101,builders,critical"`  // URLs, parted by spaces; absent follows the pool
+	GasLimit     uint64           `codec:"102,gas_limit,critical"` // absent follows the pool
 }
 
 // BuilderChoice says whether a validator takes builders' blocks. The numbers are stored.

@@ -23,7 +23,7 @@ const (
 const DefaultPort = "7535"
 
 // OperatorRecordFormat is for whoever stores a record by itself.
-var OperatorRecordFormat = codec.Define[OperatorRecord]("operator record", 1)
+var OperatorRecordFormat = codec.Define[OperatorRecord]("operator record", 1) // `record.json`; signed
 
 // Names and labels come from strangers, and end up in terminals and file names.
 var (
@@ -56,20 +56,20 @@ func checkAddress(address string) error {
 
 // OperatorRecord is what an operator hands to pools.
 type OperatorRecord struct {
-	ID        cluster.OperatorID `codec:"1,id"`
-	Name      string             `codec:"2,name"`
-	Identity  Key                `codec:"3,identity"`
-	Network   duty.Network       `codec:"4,network"`
-	Address   string             `codec:"5,address"`  // host:port, as peers and pools reach it
-	Capacity  int                `codec:"6,capacity"` // the most validators that it will serve, for all pools together
-	Labels    map[string]string  `codec:"7,labels"`
-	Sequence  int                `codec:"8,sequence_number"` // a higher one replaces a lower
-	Signature Signature          `codec:"9,signature,unsigned"`
+	ID        cluster.OperatorID `codec:"1,id"`                 // the operator's id
+	Name      string             `codec:"2,name"`               // the operator's name
+	Identity  Key                `codec:"3,identity"`           // the operator's Ed25519 key
+	Network   duty.Network       `codec:"4,network"`            // the chain
+	Address   string             `codec:"5,address"`            // host:port, as peers and pools reach it
+	Capacity  int                `codec:"6,capacity"`           // the most validators that it will serve, for all pools together
+	Labels    map[string]string  `codec:"7,labels"`             // what the operator may share with others, such as a provider
+	Sequence  int                `codec:"8,sequence_number"`    // a higher one replaces a lower
+	Signature Signature          `codec:"9,signature,unsigned"` // by `identity`
 
 	// ConfirmedSpec is the chain spec that a person has confirmed. Use ChainSpec, which knows the built-in ones too.
 	ConfirmedSpec duty.ChainSpec `codec:"100,chain_spec"`
 	// MoreAddresses are tried after Address.
-	MoreAddresses []string `codec:"101,more_addresses"`
+	MoreAddresses []string `codec:"101,more_addresses"` // at most three
 	// MovedAt is when the addresses last changed, in Unix milliseconds. See package addressbook.
 	MovedAt uint64 `codec:"102,moved_at_ms"`
 	// TPMIndex, unless it is zero, is the operator's cell in the TPM of the machine on which it was made. It never changes.

@@ -10,22 +10,22 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-var sharingFormat = codec.Define[Sharing]("sharing", 2)
+var sharingFormat = codec.Define[Sharing]("sharing", 2) // a receipt is a signature on this, and a switch holds its digest
 
 // These statements are never stored. Each is built again to check it, so its version can never rise.
 var (
-	importIDFormat   = codec.Define[importedKey]("import ticket", 1)
-	shareProofFormat = codec.Define[shareProof]("share proof", 1)
+	importIDFormat   = codec.Define[importedKey]("import ticket", 1) // hashed
+	shareProofFormat = codec.Define[shareProof]("share proof", 1)    // its digest is signed with a share
 )
 
 // ValidatorParameters are what stays the same through a validator's life, whoever holds its shares.
 type ValidatorParameters struct {
 	Network duty.Root `codec:"1,network"` // the genesis validators root
-	Pool    Digest    `codec:"8,pool_id"`
+	Pool    Digest    `codec:"8,pool_id"` // the pool
 
 	// The deposit. An imported validator has none.
 	Credentials deposit.Credentials `codec:"6,withdrawal_credentials"`
-	Gwei        uint64              `codec:"7,gwei"`
+	Gwei        uint64              `codec:"7,gwei"` // the deposit, or 0 for an imported key
 	Unknown     codec.Unknown
 }
 
@@ -34,14 +34,14 @@ func (p ValidatorParameters) Imported() bool { return p.Gwei == 0 }
 
 // Sharing is the public outcome of one session. A member signs a sharing only once its own share is on disk.
 type Sharing struct {
-	ValidatorParameters `codec:"1,parameters"`
-	ValidatorID         Digest           `codec:"2,ticket"` // names the validator in its pool's log
-	PublicKey           tbls.PublicKey   `codec:"3,pubkey"`
-	Generation          uint32           `codec:"4,generation"` // how often it has been reshared
-	Members             Committee        `codec:"5,members"`
-	Shares              []tbls.PublicKey `codec:"6,share_pubkeys"`
-	Former              Committee        `codec:"7,former_members"` // the members of the generation before
-	Transcript          Digest           `codec:"8,transcript"`     // the digest of the dealings that made the shares
+	ValidatorParameters `codec:"1,parameters"` // what never changes
+	ValidatorID         Digest                 `codec:"2,ticket"`         // names the validator in its pool's log
+	PublicKey           tbls.PublicKey         `codec:"3,pubkey"`         // the validator's key
+	Generation          uint32                 `codec:"4,generation"`     // how often it has been reshared
+	Members             Committee              `codec:"5,members"`        // the member at place k holds the share at x = k + 1
+	Shares              []tbls.PublicKey       `codec:"6,share_pubkeys"`  // by place
+	Former              Committee              `codec:"7,former_members"` // the members of the generation before
+	Transcript          Digest                 `codec:"8,transcript"`     // the digest of the dealings that made the shares
 	Unknown             codec.Unknown
 	Original            codec.Original
 }
@@ -104,9 +104,10 @@ func (s *Sharing) CheckReceipts(receipts []Signature) error {
 
 // shareProof is what a member signs with its share, to prove that it still holds that share.
 type shareProof struct {
-	Sharing Digest     `codec:"1,sharing_digest"`
-	Entry   Digest     `codec:"2,entry_digest"` // the entry that put the sharing in the log
-	Epoch   duty.Epoch `codec:"3,epoch"`
+	Sharing Digest `codec:"1,sharing_digest"` // of the share that signs this
+	// The lane's word just after the sharing's switch, or the entry of the old log that named the sharing.
+	Entry Digest     `codec:"2,entry_digest"`
+	Epoch duty.Epoch `codec:"3,epoch"` // the present one
 }
 
 // proofMessage cannot be a signing root of Ethereum's, which is the hash of 64 bytes: the record is longer.
@@ -148,6 +149,7 @@ func (s *Sharing) CountProofs(proofs []tbls.Signature, entry Digest, epoch duty.
 
 // importedKey is what an import's validator id is made from.
 type importedKey struct {
+	// The imported key. The validator id is the digest, with `imported` over its first eight bytes.
 	PublicKey tbls.PublicKey `codec:"1,pubkey"`
 }
 

@@ -15,10 +15,10 @@ const maxTopUps = 16
 
 // TopUp lets a validator's members sign a further deposit.
 type TopUp struct {
-	ValidatorID manifest.Digest     `codec:"1,ticket"`
-	PublicKey   tbls.PublicKey      `codec:"2,pubkey"`
-	Credentials deposit.Credentials `codec:"3,withdrawal_credentials"`
-	Gwei        uint64              `codec:"4,gwei"`
+	ValidatorID manifest.Digest     `codec:"1,ticket"`                 // names the validator in the log
+	PublicKey   tbls.PublicKey      `codec:"2,pubkey"`                 // the validator's key
+	Credentials deposit.Credentials `codec:"3,withdrawal_credentials"` // for a generated key, with the address of its first deposit
+	Gwei        uint64              `codec:"4,gwei"`                   // the amount
 }
 
 // allowTopUp holds a generated key to the address of its first deposit. The chain takes the credentials of whichever

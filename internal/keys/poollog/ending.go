@@ -17,8 +17,8 @@ import (
 
 // Ending is an operator's account of its copy.
 type Ending struct {
-	Head Head  `codec:"1,head"`
-	Lock *Lock `codec:"2,lock"`
+	Head Head  `codec:"1,head"` // of the operator's copy
+	Lock *Lock `codec:"2,lock"` // its last, from before its upgrade
 	Lost bool  `codec:"3,lost"` // it knows that it has lost entries
 	// Signature is nil unless the operator is an upgraded witness, and has caught up since its start.
 	Signature *manifest.Signature `codec:"4,signature"`

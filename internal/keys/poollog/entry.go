@@ -16,28 +16,30 @@ import (
 const MaxEntry = 52 << 10
 
 var (
+	// Of the old log: its digest names the entry. A takeover's entry has its mandate's digest instead. Version 1 has no
+	// replacement, and version 2 no owner's proofs. An entry without such a proof has version 2, and is refused in version 3.
 	entryFormat = codec.Define[Entry]("log entry", 3,
 		codec.Earlier(1, entryFromV1), codec.StillWritten(2, entryFromV2, entryToV2))
 	// DecidedFormat is how an entry is stored.
-	DecidedFormat = codec.Define[Decided]("decided entry", 1)
+	DecidedFormat = codec.Define[Decided]("decided entry", 1) // of the old log: in an operator's `pools/ID.log`, and in `pool.db`
 	// A vote is built again from its quorum to check it, so its version can never rise.
-	voteFormat = codec.Define[voteStatement]("witness vote", 1)
+	voteFormat = codec.Define[voteStatement]("witness vote", 1) // of the old log: signed by a witness
 )
 
 // Entry is one step of a pool's log. Entry 0 is the pool's definition, so heights here begin at 1.
 type Entry struct {
-	Height   uint64          `codec:"1,height"`
-	Previous manifest.Digest `codec:"2,previous_entry"`
+	Height   uint64          `codec:"1,height"`         // from 1
+	Previous manifest.Digest `codec:"2,previous_entry"` // its digest, or the pool's id
 	// HotKey is the writer's notice of its hot key, if the log lacks that. So the hot key outlasts a change of
 	// guardian.
-	HotKey   *Mandate `codec:"3,hot_key_notice"`
-	Change   `codec:"4,change"`
+	HotKey   *Mandate           `codec:"3,hot_key_notice"`
+	Change   `codec:"4,change"` // what the entry does
 	Original codec.Original
 }
 
 // Change is what an entry does. Exactly one field is set.
 type Change struct {
-	Mandate     *Mandate         `codec:"1,mandate"`
+	Mandate     *Mandate         `codec:"1,mandate"`    // exactly one of these fields is not null or empty
 	Sharings    []Outcome        `codec:"2,sharings"`   // each carries out an open move
 	Watermarks  []Outcome        `codec:"3,watermarks"` // each gives a sharing of the log a later watermark
 	Confirm     *manifest.Digest `codec:"4,confirm"`    // the second entry of a mandate that has waited for the delay
@@ -46,12 +48,13 @@ type Change struct {
 
 // Outcome names a sharing, and a watermark over which that sharing is to sign.
 type Outcome struct {
-	ValidatorID manifest.Digest `codec:"1,ticket"`
-	PublicKey   tbls.PublicKey  `codec:"2,pubkey"`
-	Generation  uint32          `codec:"3,generation"`
-	Sharing     manifest.Digest `codec:"4,sharing_digest"`
-	Watermark   duty.Watermark  `codec:"5,watermark"`
-	Owner       tbls.Proof      `codec:"6,owner_proof"` // zero, or an import's: see State.Prove
+	ValidatorID manifest.Digest `codec:"1,ticket"`         // the validator
+	PublicKey   tbls.PublicKey  `codec:"2,pubkey"`         // its key
+	Generation  uint32          `codec:"3,generation"`     // of the sharing
+	Sharing     manifest.Digest `codec:"4,sharing_digest"` // the sharing
+	Watermark   duty.Watermark  `codec:"5,watermark"`      // over which the sharing is to sign. Zeros for a new key
+	// Zeros, or for an import by the whole key, with the digest of a `logged import` as its context.
+	Owner tbls.Proof `codec:"6,owner_proof"`
 }
 
 // OutcomeOf returns a sharing as an entry names it.
@@ -116,15 +119,15 @@ const (
 )
 
 type voteStatement struct {
-	Phase Phase           `codec:"1,phase"`
-	Round Moment          `codec:"2,round"`
-	Entry manifest.Digest `codec:"3,entry_digest"`
+	Phase Phase           `codec:"1,phase"`        // 1 prepare, 2 commit, 3 endorse, 4 the end of an upgraded witness's copy
+	Round Moment          `codec:"2,round"`        // as in the quorum
+	Entry manifest.Digest `codec:"3,entry_digest"` // the entry
 }
 
 // Vote is one witness's signature on a phase, a round and an entry.
 type Vote struct {
-	Witness   cluster.OperatorID `codec:"1,witness"`
-	Signature manifest.Signature `codec:"2,signature"`
+	Witness   cluster.OperatorID `codec:"1,witness"`   // its id
+	Signature manifest.Signature `codec:"2,signature"` // on the vote statement
 }
 
 // SignVote returns a witness's vote.
@@ -141,8 +144,8 @@ func (v Vote) Holds(witnesses manifest.Committee, phase Phase, round Moment, ent
 
 // Quorum is the votes of 2f+1 witnesses in one round.
 type Quorum struct {
-	Round Moment `codec:"1,round"`
-	Votes []Vote `codec:"2,votes"`
+	Round Moment `codec:"1,round"` // Unix milliseconds, or 0 for endorsements
+	Votes []Vote `codec:"2,votes"` // of 2f + 1 witnesses
 }
 
 // Check fails unless 2f+1 of these witnesses have voted in this phase for this entry.
@@ -162,6 +165,6 @@ func (q *Quorum) Check(witnesses manifest.Committee, phase Phase, entry manifest
 
 // Decided is an entry with the commits, or the endorsements, that decided it.
 type Decided struct {
-	Entry  `codec:"1,entry"`
-	Quorum Quorum `codec:"2,quorum"`
+	Entry  `codec:"1,entry"` // the entry
+	Quorum Quorum            `codec:"2,quorum"` // its commits, or a takeover's endorsements
 }

@@ -8,11 +8,11 @@ import (
 )
 
 // MandateFileFormat is that of a MandateFile.
-var MandateFileFormat = codec.Define[MandateFile]("mandate file", 1)
+var MandateFileFormat = codec.Define[MandateFile]("mandate file", 1) // of the old log: the note of a takeover. Only read
 
 // MandateFile is a draft of the earlier release, or its note of a takeover.
 type MandateFile struct {
-	Mandates []Mandate `codec:"1,mandates"`
+	Mandates []Mandate `codec:"1,mandates"` // in their order
 	Unknown  codec.Unknown
 }
 

@@ -14,22 +14,24 @@ import (
 // This file has the two ways in which a validator leaves a pool: its owner stops it, or the chain has paid it out.
 
 // A stop's statement is built again to check its proof, so its version can never rise.
-var stopFormat = codec.Define[stopStatement]("stop proof", 1)
+var stopFormat = codec.Define[stopStatement]("stop proof", 1) // of the old log: its digest is the context of a stop's `owner_proof`
 
 type stopStatement struct {
-	Chain      manifest.Digest `codec:"1,pool_id"` // see State.ChainStart
-	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`
-	Generation uint32          `codec:"3,generation"`
+	// So that the proof counts in no other pool. After a takeover that begins a new chain of mandates, that takeover's digest
+	// instead.
+	Chain      manifest.Digest `codec:"1,pool_id"`
+	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`     // the validator's key
+	Generation uint32          `codec:"3,generation"` // as in the order
 }
 
 // Stop gives one generation of an imported key to no members. The key's last members hand that generation over as they
 // would any other, and the watermark of their handover is the history with which the key's owner leaves.
 type Stop struct {
-	ValidatorID manifest.Digest `codec:"1,ticket"`
-	PublicKey   tbls.PublicKey  `codec:"2,pubkey"`
-	Generation  uint32          `codec:"3,generation"`
+	ValidatorID manifest.Digest `codec:"1,ticket"`     // of an imported key
+	PublicKey   tbls.PublicKey  `codec:"2,pubkey"`     // the validator's key
+	Generation  uint32          `codec:"3,generation"` // the one that has no members. Its sharing has no share keys, and a transcript of zero
 	// Owner proves that somebody still has the whole key. The members erase their shares after a stop.
-	Owner tbls.Proof `codec:"4,owner_proof"`
+	Owner tbls.Proof `codec:"4,owner_proof"` // its context is the digest of a `stop proof`
 }
 
 // NewStop returns the stop of an imported key, with its owner's proof for a chain of mandates: see [State.ChainStart].

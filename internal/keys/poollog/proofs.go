@@ -14,11 +14,11 @@ import (
 // One with no proof counts too, unless no import could have chosen it, or it follows the log's first proof.
 
 // The statement is built again to check its proof, so its version can never rise.
-var loggedImportFormat = codec.Define[loggedImport]("logged import", 1)
+var loggedImportFormat = codec.Define[loggedImport]("logged import", 1) // of the old log: its digest is the context of an outcome's `owner_proof`
 
 type loggedImport struct {
-	Pool   manifest.Digest     `codec:"1,pool_id"`
-	Import manifest.ImportName `codec:"2,import"`
+	Pool   manifest.Digest     `codec:"1,pool_id"` // so that the proof counts in no other pool
+	Import manifest.ImportName `codec:"2,import"`  // the sharing and the watermark that the owner logs
 }
 
 func (s *State) ownerStatement(o Outcome) []byte {

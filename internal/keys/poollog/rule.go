@@ -14,28 +14,28 @@ import (
 )
 
 // An accusation is built again from its mending to check it, so its version can never rise.
-var accusationFormat = codec.Define[Accusation]("accusation", 1)
+var accusationFormat = codec.Define[Accusation]("accusation", 1) // of the old log: signed by each accuser of a replaced seat
 
 // Replacement opens moves under the auto-replace policy. A replacement with no seats closes all moves that the rule has open.
 type Replacement struct {
-	Leaver cluster.OperatorID `codec:"1,leaver"`
-	At     Moment             `codec:"2,at"`
-	Seats  []ReplacedSeat     `codec:"3,seats"`
+	Leaver cluster.OperatorID `codec:"1,leaver"` // the operator that loses its seats
+	At     Moment             `codec:"2,at"`     // the time of the accusations, in Unix milliseconds
+	Seats  []ReplacedSeat     `codec:"3,seats"`  // at most 48. With none, the entry closes the rule's open moves
 }
 
 // ReplacedSeat is a move that gives the leaver's seat to a spare, with the present members that accuse the leaver.
 type ReplacedSeat struct {
-	Move     `codec:"1,move"`
-	Accusers []Accuser `codec:"2,accusers"`
+	Move     `codec:"1,move"` // the next generation, with a spare in the leaver's place
+	Accusers []Accuser        `codec:"2,accusers"` // a threshold of the present members
 }
 
 // Accusation says that the leaver has been dead, or a proved cheat, for as long as an auto-replace policy asks.
 // It counts for one move, under one rule, and for about a minute.
 type Accusation struct {
-	Rule   manifest.Digest    `codec:"1,rule_mandate"`
-	Leaver cluster.OperatorID `codec:"2,leaver"`
-	At     Moment             `codec:"3,at"`
-	Move   Move               `codec:"4,move"`
+	Rule   manifest.Digest    `codec:"1,rule_mandate"` // the digest of the auto-replace policy's mandate
+	Leaver cluster.OperatorID `codec:"2,leaver"`       // the accused
+	At     Moment             `codec:"3,at"`           // as in the replacement
+	Move   Move               `codec:"4,move"`         // the one move for which the accusation counts
 }
 
 // Digest is what an accuser signs.

@@ -14,10 +14,10 @@ const MostWaiting = 4096
 
 // Waiting is a mandate that is in the log, and holds only from its second record.
 type Waiting struct {
-	Digest  manifest.Digest  `codec:"1,mandate_digest"`
-	Mandate *mandate.Mandate `codec:"2,mandate"`
-	Since   mandate.Moment   `codec:"3,since"`    // the time of its block
-	Delay   time.Duration    `codec:"4,delay_ns"` // the pool's delay then
+	Digest  manifest.Digest  `codec:"1,mandate_digest"` // its digest
+	Mandate *mandate.Mandate `codec:"2,mandate"`        // as it was signed
+	Since   mandate.Moment   `codec:"3,since"`          // the time of its block, in Unix milliseconds
+	Delay   time.Duration    `codec:"4,delay_ns"`       // the pool's delay then
 }
 
 // RipeAt returns the earliest block time of a waiting mandate's second record. A delay that has grown since counts too.

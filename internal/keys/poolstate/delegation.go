@@ -15,13 +15,13 @@ import (
 
 // Delegated is a delegation that the log has, with what has been done under it. It may have expired.
 type Delegated struct {
-	mandate.Delegation `codec:"1,delegation"`
+	mandate.Delegation `codec:"1,delegation"` // its terms
 
 	// Last is what the key's next creation names as its previous mandate. Each delegation has a chain of its own, so
 	// that no delegated key can make the guardian's drafts stale.
-	Last    manifest.Digest `codec:"2,last_mandate"`
-	Created uint32          `codec:"3,created"` // a creation that is withdrawn still counts
-	Exited  uint32          `codec:"4,exited"`
+	Last    manifest.Digest `codec:"2,last_mandate"` // at first the SHA-256 of its own mandate's digest
+	Created uint32          `codec:"3,created"`      // how many validators it has ordered; a withdrawn creation still counts
+	Exited  uint32          `codec:"4,exited"`       // of how many it has ordered exits
 }
 
 // Delegation returns the delegation of a key, or nil.

@@ -46,6 +46,23 @@
 //   - A revocation is a notice, and is for good. A new hot key and a new guardian each revoke every delegated key.
 //     The end of a delegation closes its open creations.
 //
+// # The opening
+//
+// The opening migrates a pool that began with witnesses. It is a notice that names the old log's last entry, and every
+// record before it is void. It counts if the guardian as of that entry has signed and sealed it, and 2f+1 of that entry's
+// witnesses have each signed a vote on the entry, of phase 4 and round 0. A reader whose old log ends elsewhere stops at
+// the opening, gets the log up to that entry, and folds again.
+//
+// An opening's lineage must be that of the log up to its end. It is valid if the guardian before each link has signed that
+// link, from the definition's on. Until the lane is open, a reader fetches the body of each sealed record of up to 64 KiB,
+// whoever has sealed it. It passes over void ones, but for an opening that may count by another copy of the old log:
+//
+//   - One whose end is in the reader's copy, with the guardian and 2f+1 witnesses of that entry.
+//   - One whose end is not, from the last guardian of a valid lineage. That lineage must have the reader's guardian, or a
+//     takeover that operators of its copy have endorsed. If its copy has a takeover, any valid lineage will do.
+//
+// After such a record the reader takes no opening, gives no view and signs no exit, until it folds again from another copy.
+//
 // # Finality
 //
 // The fold does not know what is final. A reader folds the lane up to the final block and up to the head, and [Tips]

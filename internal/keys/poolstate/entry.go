@@ -19,16 +19,16 @@ import (
 const MaxExpiry = 16
 
 // EntryFormat is that of a record's body, once it is decrypted.
-var EntryFormat = codec.Define[Entry]("lane entry", 1)
+var EntryFormat = codec.Define[Entry]("lane entry", 1) // a record's body, before it is encrypted
 
 // Entry is what one record says. Beside Expiry, exactly one field is set.
 type Entry struct {
 	// Expiry is the last epoch in whose blocks the entry counts, if the hot key has sealed it.
-	Expiry      duty.Epoch       `codec:"1,expiry"`
-	Mandate     *mandate.Mandate `codec:"2,mandate"`
-	Confirm     *manifest.Digest `codec:"3,confirm"` // the second record of a mandate that has waited for the delay
-	Replacement *Replacement     `codec:"4,mending"` // opens moves under the auto-replace policy
-	Switches    *Switches        `codec:"5,switches"`
+	Expiry      duty.Epoch       `codec:"1,expiry"`   // at most 16 after its block's
+	Mandate     *mandate.Mandate `codec:"2,mandate"`  // exactly one of these four is not null
+	Confirm     *manifest.Digest `codec:"3,confirm"`  // the second record of a mandate that has waited for the delay
+	Replacement *Replacement     `codec:"4,mending"`  // opens moves under the auto-replace policy
+	Switches    *Switches        `codec:"5,switches"` // carry out open moves
 }
 
 // Write returns the entry as a record for a lane. Each call gives another record.

@@ -14,7 +14,7 @@ import (
 // differ in little but their validator ids, keys, members and sharings.
 type packedPage struct {
 	Shapes []Validator `codec:"1,shapes"` // with zero for those, and for the position
-	Count  uint8       `codec:"2,count"`
+	Count  uint8       `codec:"2,count"`  // of the rows
 	// Rows has for each validator: its place, the number of its shape, its validator id and key, the members of any open move,
 	// and the members and the sharing of each generation. A byte before the key or the members gives their length.
 	Rows []byte `codec:"3,rows"`

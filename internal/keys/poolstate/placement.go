@@ -24,9 +24,9 @@ const (
 // The log itself enforces only the bars. The labels guide whoever drafts a move, since an operator's later record can
 // change a label with no entry.
 type Placement struct {
-	Chosen      *mandate.HardLabels                      `codec:"1,hard"` // nil until the pool chooses
-	Corrections map[cluster.OperatorID]map[string]string `codec:"2,corrections"`
-	Bars        map[cluster.OperatorID]bool              `codec:"3,bars"`
+	Chosen      *mandate.HardLabels                      `codec:"1,hard"`        // nil until the pool chooses
+	Corrections map[cluster.OperatorID]map[string]string `codec:"2,corrections"` // by operator and label
+	Bars        map[cluster.OperatorID]bool              `codec:"3,bars"`        // the operators that gain no seat
 }
 
 // Hard returns the keys of the hard labels, in lower case.

@@ -78,8 +78,8 @@ func (s *State) ownPolicies(validatorID manifest.Digest) []OwnPolicyChange {
 
 // OwnPolicyChange replaces one validator's own policy from an epoch.
 type OwnPolicyChange struct {
-	From duty.Epoch         `codec:"1,from_epoch"`
-	Own  manifest.OwnPolicy `codec:"2,own_policy"`
+	From duty.Epoch         `codec:"1,from_epoch"` // when it begins
+	Own  manifest.OwnPolicy `codec:"2,own_policy"` // replaces the earlier one
 }
 
 // OwnPoliciesFrom returns a validator's own policy in an epoch, which may be zero, and then each that is due later.

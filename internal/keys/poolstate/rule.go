@@ -26,17 +26,17 @@ const (
 
 // Both are built again from a record to check it, so their versions can never rise.
 var (
-	accusationFormat  = codec.Define[Accusation]("lane accusation", 1)
-	replacementFormat = codec.Define[Replacement]("mending", 1)
+	accusationFormat  = codec.Define[Accusation]("lane accusation", 1) // signed by each accuser of a replaced seat
+	replacementFormat = codec.Define[Replacement]("mending", 1)        // its digest stands for a mandate's in the moves that it opens
 )
 
 // RuleInForce is an auto-replace policy, with what has been done under it. Its Spares lack those that were leavers since.
 type RuleInForce struct {
-	mandate.AutoReplacePolicy `codec:"1,rule"`
+	mandate.AutoReplacePolicy `codec:"1,rule"` // less the spares that were leavers since
 
-	Mandate manifest.Digest    `codec:"2,mandate_digest"`
-	Leaver  cluster.OperatorID `codec:"3,leaver"`   // the latest, or zero
-	BegunAt mandate.Moment     `codec:"4,begun_at"` // the block time of that leaver's first mending
+	Mandate manifest.Digest    `codec:"2,mandate_digest"` // that has signed it
+	Leaver  cluster.OperatorID `codec:"3,leaver"`         // the latest, or zero
+	BegunAt mandate.Moment     `codec:"4,begun_at"`       // the block time of that leaver's first mending
 }
 
 // ReadyFor returns the time from which the rule allows a replacement for a leaver.
@@ -49,9 +49,10 @@ func (r *RuleInForce) ReadyFor(leaver cluster.OperatorID) time.Time {
 
 // Replacement opens moves under the auto-replace policy. A replacement with no seats closes all moves that the rule has open.
 type Replacement struct {
-	Leaver cluster.OperatorID `codec:"1,leaver"`
-	At     mandate.Moment     `codec:"2,at"` // of the accusations
-	Seats  []ReplacedSeat     `codec:"3,seats"`
+	Leaver cluster.OperatorID `codec:"1,leaver"` // the operator that loses its seats
+	// The time of the accusations, in Unix milliseconds: from two epochs before its block to a minute after.
+	At    mandate.Moment `codec:"2,at"`
+	Seats []ReplacedSeat `codec:"3,seats"` // at most 48. With none, the entry closes the rule's open moves
 }
 
 // Digest stands for a mandate's in the moves that the replacement opens.
@@ -59,23 +60,23 @@ func (m *Replacement) Digest() manifest.Digest { return manifest.Hash(replacemen
 
 // ReplacedSeat is a move that gives the leaver's seat to a spare, with the present members that accuse the leaver.
 type ReplacedSeat struct {
-	mandate.Move `codec:"1,move"`
-	Accusers     []Accuser `codec:"2,accusers"`
+	mandate.Move `codec:"1,move"` // the next generation, with a spare in the leaver's place
+	Accusers     []Accuser        `codec:"2,accusers"` // a threshold of the present members
 }
 
 // Accuser is one member's signature on an Accusation. It is in the scheme of that member's identity.
 type Accuser struct {
-	Member    cluster.OperatorID `codec:"1,member"`
-	Signature manifest.Signature `codec:"2,signature"`
+	Member    cluster.OperatorID `codec:"1,member"`    // its id
+	Signature manifest.Signature `codec:"2,signature"` // on the accusation
 }
 
 // Accusation says that the leaver has been dead, or a proved cheat, for as long as an auto-replace policy asks.
 // It counts for one move, under one rule, and for AccusationEpochs.
 type Accusation struct {
-	Rule   manifest.Digest    `codec:"1,rule_mandate"`
-	Leaver cluster.OperatorID `codec:"2,leaver"`
-	At     mandate.Moment     `codec:"3,at"`
-	Move   mandate.Move       `codec:"4,move"`
+	Rule   manifest.Digest    `codec:"1,rule_mandate"` // the digest of the auto-replace policy's mandate
+	Leaver cluster.OperatorID `codec:"2,leaver"`       // the accused
+	At     mandate.Moment     `codec:"3,at"`           // as in the replacement
+	Move   mandate.Move       `codec:"4,move"`         // the one move for which the accusation counts
 }
 
 // Digest is what an accuser signs.

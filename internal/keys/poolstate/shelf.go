@@ -46,9 +46,9 @@ type packed struct {
 
 // extent says where a shelf has a page.
 type extent struct {
-	At   int64           `codec:"1,offset"`
-	Size uint32          `codec:"2,bytes"`
-	Hash manifest.Digest `codec:"3,hash"`
+	At   int64           `codec:"1,offset"` // in the file
+	Size uint32          `codec:"2,bytes"`  // its length
+	Hash manifest.Digest `codec:"3,hash"`   // its SHA-256
 }
 
 // open unpacks the page with a number. Of a shelf, only the last page is remembered.

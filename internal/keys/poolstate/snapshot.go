@@ -10,33 +10,35 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-var snapshotFormat = codec.Define[snapshot]("pool state", 1)
+var snapshotFormat = codec.Define[snapshot]("pool state", 1) // an operator's `pools/ID.state`, and inside a `signed pool state`
 
 type snapshot struct {
-	Pool      manifest.Digest   `codec:"1,pool_id"`
-	Genesis   uint32            `codec:"2,genesis_time"`
-	Progress  Progress          `codec:"3,progress"`
-	Terms     Terms             `codec:"4,terms"`
-	Pages     []savedPage       `codec:"5,pages"`
-	Cancelled []manifest.Digest `codec:"6,cancelled_mandates"`
-	Counted   []manifest.Digest `codec:"7,counted_bodies"`
-	Charged   []manifest.Digest `codec:"8,charges"`
-	Spent     []spending        `codec:"9,spent"`
-	Count     int               `codec:"10,validators"`
-	Index     []byte            `codec:"11,index"` // empty if all pages are in the snapshot
-	Revoked   []manifest.Digest `codec:"100,revoked_keys,critical"`
+	Pool      manifest.Digest   `codec:"1,pool_id"`            // the pool
+	Genesis   uint32            `codec:"2,genesis_time"`       // by which it was folded
+	Progress  Progress          `codec:"3,progress"`           // how far the fold has come
+	Terms     Terms             `codec:"4,terms"`              // what holds for the whole pool
+	Pages     []savedPage       `codec:"5,pages"`              // one for each 64 positions
+	Cancelled []manifest.Digest `codec:"6,cancelled_mandates"` // by the present guardian
+	Counted   []manifest.Digest `codec:"7,counted_bodies"`     // the hashes of those that have counted
+	Charged   []manifest.Digest `codec:"8,charges"`            // the SHA-256 of a hot key and a body's hash, for each body that was charged
+	Spent     []spending        `codec:"9,spent"`              // by hot key
+	Count     int               `codec:"10,validators"`        // how many the pages have
+	// Empty unless a page is shelved. A seed of 16 bytes, and for each validator id the first 4 bytes of the SHA-256 of seed
+	// and validator id, and 4 with its position plus one.
+	Index   []byte            `codec:"11,index"`
+	Revoked []manifest.Digest `codec:"100,revoked_keys,critical"` // those that can have no delegation again
 }
 
 // savedPage is a whole page, or where a shelf has one and how it differs from that.
 type savedPage struct {
-	Packed     packedPage `codec:"1,packed"`
-	Shelved    *extent    `codec:"2,shelved"`
+	Packed     packedPage `codec:"1,packed"`     // the whole page, or its validators at the overridden places
+	Shelved    *extent    `codec:"2,shelved"`    // where `pools/ID.pages` has the rest, as a packed page
 	Overridden uint64     `codec:"3,overridden"` // a bit for each place at which the shelf does not count
 }
 
 type spending struct {
-	HotKey manifest.Key `codec:"1,hot_key"`
-	Bytes  int64        `codec:"2,bytes"`
+	HotKey manifest.Key `codec:"1,hot_key"` // the key
+	Bytes  int64        `codec:"2,bytes"`   // of its allowance
 }
 
 // Snapshot returns the whole state, so that its reader need not check each proof again at its next start.

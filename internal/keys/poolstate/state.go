@@ -43,35 +43,35 @@ type State struct {
 
 // Progress says how far the fold has come. Void records count here too.
 type Progress struct {
-	Records uint64         `codec:"1,records"`
-	Word    anchor.Word    `codec:"2,word"`
-	Time    mandate.Moment `codec:"3,time"` // at which the slot of the last record began; zero before genesis
+	Records uint64         `codec:"1,records"` // void ones too
+	Word    anchor.Word    `codec:"2,word"`    // after the last
+	Time    mandate.Moment `codec:"3,time"`    // the start of that record's slot, in Unix milliseconds; or 0
 }
 
 // Terms is all that the log says of the pool as a whole.
 type Terms struct {
-	Version uint32 `codec:"1,fold_version"`
+	Version uint32 `codec:"1,fold_version"` // 1, until a mandate raises it
 	// OldEnd is the last entry of the old log, or zero for a pool that began on the chain.
 	OldEnd manifest.Digest `codec:"2,old_log_end"`
 	// Opened says that the lane is the pool's log. Until then, the state is that of the reader's own copy of the old log.
 	Opened      bool            `codec:"3,opened"`
-	LastMandate manifest.Digest `codec:"4,last_mandate"`
+	LastMandate manifest.Digest `codec:"4,last_mandate"` // the last chained one, or the pool's id
 
-	Guardian      manifest.Guardian `codec:"5,guardian"`
+	Guardian      manifest.Guardian `codec:"5,guardian"`       // the one in force
 	GuardianSince anchor.Word       `codec:"6,guardian_since"` // just after the record that put it in force, or zero
-	HotKey        HotKey            `codec:"7,hot_key"`
-	Delay         time.Duration     `codec:"8,delay_ns"`
-	Waiting       []Waiting         `codec:"9,waiting"` // oldest first; a cancelled one is gone
+	HotKey        HotKey            `codec:"7,hot_key"`        // the one in force
+	Delay         time.Duration     `codec:"8,delay_ns"`       // the one in force
+	Waiting       []Waiting         `codec:"9,waiting"`        // oldest first; a cancelled one is gone
 
-	Operators  manifest.Roster             `codec:"10,operators"` // all that were ever admitted
-	Retired    map[cluster.OperatorID]bool `codec:"11,retired"`
-	Latecomers []cluster.OperatorID        `codec:"12,latecomers"` // those beside the definition's, by first admission
-	Placement  Placement                   `codec:"13,placement"`
+	Operators  manifest.Roster             `codec:"10,operators"`     // all that were ever admitted
+	Retired    map[cluster.OperatorID]bool `codec:"11,retired"`       // those that get no new seat
+	Latecomers []cluster.OperatorID        `codec:"12,latecomers"`    // those beside the definition's, by first admission
+	Placement  Placement                   `codec:"13,placement"`     // where new seats may go
 	Rule       *RuleInForce                `codec:"14,standing_rule"` // nil unless one is in force
 
 	Policies       []mandate.PoolPolicy `codec:"15,policies"`        // by epoch; the first is from epoch 0
 	Vouched        duty.Epoch           `codec:"16,vouched"`         // the latest epoch that a vouch has named
-	AddedAddresses []duty.Address       `codec:"17,added_addresses"` // see WithdrawalAddresses
+	AddedAddresses []duty.Address       `codec:"17,added_addresses"` // the withdrawal addresses beside the definition's
 	ValidatorIDs   int                  `codec:"18,tickets"`         // how many the log has had
 
 	Delegations []Delegated `codec:"100,delegations,critical"` // oldest first; a revoked one is gone
@@ -79,8 +79,8 @@ type Terms struct {
 
 // HotKey is the key that seals the pool's records. A higher number replaces a lower.
 type HotKey struct {
-	Number mandate.Moment `codec:"1,number"`
-	Key    manifest.Key   `codec:"2,key"`
+	Number mandate.Moment `codec:"1,number"` // Unix milliseconds. The highest holds
+	Key    manifest.Key   `codec:"2,key"`    // the hot key
 }
 
 // New returns the state of a pool with no records. The definition must have been verified.

@@ -21,37 +21,37 @@ const Lead = 4
 const proofDomain = "SPLITKEY_SWITCH_BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_AUG_"
 
 // The statement is built again to check its proof, so its version can never rise.
-var proofFormat = codec.Define[proofStatement]("switch proof", 1)
+var proofFormat = codec.Define[proofStatement]("switch proof", 1) // the whole record is signed with the validator's key: see the lane
 
 // Switch carries out a validator's open move.
 type Switch struct {
-	ValidatorID manifest.Digest      `codec:"1,ticket"`
-	Key         mandate.ValidatorKey `codec:"2,key"`
-	Generation  uint32               `codec:"3,generation"` // the one that begins
-	Sharing     manifest.Digest      `codec:"4,sharing_digest"`
-	History     duty.Watermark       `codec:"5,history"` // an import's: over all that the key has signed elsewhere
+	ValidatorID manifest.Digest      `codec:"1,ticket"`         // the validator
+	Key         mandate.ValidatorKey `codec:"2,key"`            // its key
+	Generation  uint32               `codec:"3,generation"`     // the one that begins
+	Sharing     manifest.Digest      `codec:"4,sharing_digest"` // that generation's one sharing
+	History     duty.Watermark       `codec:"5,history"`        // an import's: over all that the key has signed elsewhere
 }
 
 // Switches is the switches of one record.
 type Switches struct {
-	List  []Switch `codec:"1,list"`
-	Proof Proof    `codec:"2,proof"`
+	List  []Switch `codec:"1,list"`  // 1 to 256
+	Proof Proof    `codec:"2,proof"` // the sum of each key's signature on its `switch proof`
 }
 
 // Proof is the sum of each validator's signature on [State.ProofMessage].
 type Proof struct {
-	Scheme mandate.Scheme `codec:"1,scheme"`
-	BLS    tbls.Signature `codec:"2,bytes"`
+	Scheme mandate.Scheme `codec:"1,scheme"` // 2, for BLS
+	BLS    tbls.Signature `codec:"2,bytes"`  // the sum
 }
 
 // proofStatement names its key, so that no key can be chosen to cancel another in the sum. It names the mandate
 // because the fold sees only a digest of the sharing. Without that, shares that were dealt under a replaced mandate
 // could close the move, and fix a list of members who hold nothing.
 type proofStatement struct {
-	Lane    anchor.Lane     `codec:"1,lane"`
-	Mandate manifest.Digest `codec:"2,mandate_digest"`
-	Switch  Switch          `codec:"3,switch"`
-	Expiry  duty.Epoch      `codec:"4,expiry"`
+	Lane    anchor.Lane     `codec:"1,lane"`           // so that the proof counts in no other pool
+	Mandate manifest.Digest `codec:"2,mandate_digest"` // of the open move, or the digest of its `mending`
+	Switch  Switch          `codec:"3,switch"`         // as in the entry
+	Expiry  duty.Epoch      `codec:"4,expiry"`         // as in the entry
 }
 
 // SwitchOf returns the switch for a sharing, if that sharing is just what the validator's open move orders.

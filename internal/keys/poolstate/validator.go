@@ -15,15 +15,15 @@ import (
 
 // Validator is all that the log says of one validator id.
 type Validator struct {
-	manifest.ValidatorParameters `codec:"1,parameters"`
+	manifest.ValidatorParameters `codec:"1,parameters"` // what never changes
 
-	ValidatorID manifest.Digest `codec:"2,ticket"`
+	ValidatorID manifest.Digest `codec:"2,ticket"`      // names it
 	Position    int             `codec:"3,position"`    // orders the validators as their first mandates named them
 	PublicKey   tbls.PublicKey  `codec:"4,pubkey"`      // zero until a new key has a switch
 	Open        *OpenMove       `codec:"5,open_move"`   // nil unless a mandate waits to be carried out
 	Generations []Generation    `codec:"6,generations"` // by number
-	GivenUp     bool            `codec:"7,given_up"`
-	Freed       bool            `codec:"8,freed"` // the guardian has said that the chain has paid it out
+	GivenUp     bool            `codec:"7,given_up"`    // it will get no deposit
+	Freed       bool            `codec:"8,freed"`       // the guardian has said that the chain has paid it out
 
 	TopUps      []mandate.TopUp   `codec:"9,top_ups"`       // oldest first
 	OwnPolicies []OwnPolicyChange `codec:"10,own_policies"` // by epoch
@@ -56,10 +56,10 @@ const (
 // OpenMove is a move to a validator's next generation that no switch has carried out yet.
 type OpenMove struct {
 	Mandate    manifest.Digest      `codec:"1,mandate_digest"` // or that of a replacement
-	Kind       Kind                 `codec:"2,kind"`
-	Generation uint32               `codec:"3,generation"`
-	Members    []cluster.OperatorID `codec:"4,members"` // none for a stop
-	Leaver     cluster.OperatorID   `codec:"5,leaver"`  // zero unless the auto-replace policy has opened the move
+	Kind       Kind                 `codec:"2,kind"`           // 1 create, 2 import, 3 reshare, 4 stop
+	Generation uint32               `codec:"3,generation"`     // the next
+	Members    []cluster.OperatorID `codec:"4,members"`        // none for a stop
+	Leaver     cluster.OperatorID   `codec:"5,leaver"`         // zero unless the auto-replace policy has opened the move
 }
 
 // ByRule reports whether the auto-replace policy has opened the move. The move may be nil.
@@ -67,10 +67,10 @@ func (m *OpenMove) ByRule() bool { return m != nil && m.Leaver != 0 }
 
 // Generation is what one switch has begun.
 type Generation struct {
-	Kind    Kind                 `codec:"1,kind"`
-	Members []cluster.OperatorID `codec:"2,members"`
-	Leaver  cluster.OperatorID   `codec:"3,leaver"` // zero unless the auto-replace policy has chosen the members
-	Sharing manifest.Digest      `codec:"4,sharing_digest"`
+	Kind    Kind                 `codec:"1,kind"`           // as in its move
+	Members []cluster.OperatorID `codec:"2,members"`        // likewise
+	Leaver  cluster.OperatorID   `codec:"3,leaver"`         // zero unless the auto-replace policy has chosen the members
+	Sharing manifest.Digest      `codec:"4,sharing_digest"` // its sharing
 	// FirstEpoch is the earliest for which the generation before may be handed over: [Lead] epochs after the switch.
 	// It is zero for a switch from before genesis, and where the old log cannot tell.
 	FirstEpoch duty.Epoch `codec:"5,first_epoch"`
@@ -80,7 +80,7 @@ type Generation struct {
 	// A switch that the old log has left unfinished has Record 0 and the opening's Word. It keeps Old, since a
 	// certificate of the earlier release may yet turn up.
 	Record uint64      `codec:"7,record"`
-	Word   anchor.Word `codec:"8,word"`
+	Word   anchor.Word `codec:"8,word"` // just after that record
 	// Old is set in place of those two for a generation of the old log, which could be dealt more than once.
 	// Sharing is then the last of these.
 	Old []OldSharing `codec:"9,old_sharings"`
@@ -88,9 +88,9 @@ type Generation struct {
 
 // OldSharing is a sharing that an entry of the old log has named.
 type OldSharing struct {
-	Digest     manifest.Digest  `codec:"1,sharing_digest"`
-	Entry      manifest.Digest  `codec:"2,entry_digest"`
-	Watermarks []duty.Watermark `codec:"3,watermarks"`
+	Digest     manifest.Digest  `codec:"1,sharing_digest"` // the sharing
+	Entry      manifest.Digest  `codec:"2,entry_digest"`   // the entry that named it
+	Watermarks []duty.Watermark `codec:"3,watermarks"`     // oldest first
 }
 
 // OfOldLog reports whether the generation is from before the pool's migration, and is not to be finished on the lane.

@@ -19,23 +19,23 @@ import (
 
 // Each save appends a change to the vault: the records of encoding.go for what is new or different, and then a footer.
 // The records have no shares. The vault keeps those apart, as secrets that it can erase one by one.
-var footerFormat = codec.Define[footer]("share database change", 1)
+var footerFormat = codec.Define[footer]("share database change", 1) // last in each change of `keys.vault`
 
 // footer has what the records of a change leave out, and what the change removes.
 type footer struct {
 	Validators []validatorNote    `codec:"1,validators"`          // one for each entry, in order
 	Pending    []vault.SecretName `codec:"2,pending_share_names"` // one for each pending share, in order
 
-	GonePeers      []cluster.OperatorID `codec:"3,removed_peers"`
-	GoneValidators []tbls.PublicKey     `codec:"4,removed_validators"`
-	GonePending    []manifest.Digest    `codec:"5,removed_pending_shares"`
-	GoneLimits     []GenerationName     `codec:"6,removed_limits"`
-	GonePools      []manifest.Digest    `codec:"7,removed_pools"`
-	GoneHistories  []tbls.PublicKey     `codec:"8,removed_histories"`
+	GonePeers      []cluster.OperatorID `codec:"3,removed_peers"`          // by local id
+	GoneValidators []tbls.PublicKey     `codec:"4,removed_validators"`     // by key
+	GonePending    []manifest.Digest    `codec:"5,removed_pending_shares"` // by the digest of the sharing
+	GoneLimits     []GenerationName     `codec:"6,removed_limits"`         // those of closed generations
+	GonePools      []manifest.Digest    `codec:"7,removed_pools"`          // by id
+	GoneHistories  []tbls.PublicKey     `codec:"8,removed_histories"`      // by key
 }
 
 type validatorNote struct {
-	Generations []generationNote `codec:"1,generations"`
+	Generations []generationNote `codec:"1,generations"` // one for each generation that the validator has after the change
 }
 
 type generationNote struct {

@@ -12,7 +12,7 @@ const DoppelgangerEpochs = 2
 // DoppelgangerCheck keeps a sharing from signing until the chain has shown that its key runs nowhere else.
 // The zero value never signs.
 type DoppelgangerCheck struct {
-	State DoppelgangerState `codec:"1,state"`
+	State DoppelgangerState `codec:"1,state"` // 1 running, 2 the key was seen live elsewhere, 3 passed or not needed. Only 3 may sign
 	// Epoch is the first epoch that counts while the check runs. After a detection, it is the epoch in which the key was live.
 	Epoch duty.Epoch `codec:"2,epoch"`
 	// OwnFrom is the first epoch in which the sharing's own committee can have signed.

@@ -20,44 +20,47 @@ import (
 // Each change in the vault is a sequence of records: the head, an entry for each validator, each pending share, and each limit.
 // As one record, a large share database would be in memory twice at each save.
 var (
-	headFormat    = codec.Define("share database", 3, codec.Earlier(2, headFromV2))
-	entryFormat   = codec.Define("share database entry", 3, codec.Earlier(2, entryFromV2))
-	pendingFormat = codec.Define("pending share", 3, codec.Earlier(2, pendingFromV2))
-	limitFormat   = codec.Define[limitEntry]("signing limit", 1)
+	headFormat    = codec.Define("share database", 3, codec.Earlier(2, headFromV2))        // first in each change of `keys.vault`
+	entryFormat   = codec.Define("share database entry", 3, codec.Earlier(2, entryFromV2)) // in `keys.vault`, one for each validator, by key
+	pendingFormat = codec.Define("pending share", 3, codec.Earlier(2, pendingFromV2))      // in `keys.vault`, after the entries, by the digest of the sharing
+	limitFormat   = codec.Define[limitEntry]("signing limit", 1)                           // in `keys.vault`, after the pending shares
 )
 
 // head is all but the validators, the pending shares and the limits, and says how many of each follow.
 type head struct {
-	Identity   ed25519.PrivateKey                             `codec:"1,identity"`
-	Self       manifest.OperatorRecord                        `codec:"2,operator_record"`
-	Peers      map[cluster.OperatorID]manifest.OperatorRecord `codec:"3,peers"`
-	Validators int                                            `codec:"4,entry_count"`
-	Pending    int                                            `codec:"5,pending_share_count"`
-	Limits     int                                            `codec:"6,limit_count"`
-	Pools      []poolEntry                                    `codec:"7,pools"`
-	Histories  []historyEntry                                 `codec:"100,imported_histories"`
-	Enclosed   []EnclosedFile                                 `codec:"101,enclosed_files"`
-	Unknown    codec.Unknown
+	Identity   ed25519.PrivateKey                             `codec:"1,identity"`            // the Ed25519 seed and public key. Secret
+	Self       manifest.OperatorRecord                        `codec:"2,operator_record"`     // the operator's own
+	Peers      map[cluster.OperatorID]manifest.OperatorRecord `codec:"3,peers"`               // by local id
+	Validators int                                            `codec:"4,entry_count"`         // how many share database entries follow
+	Pending    int                                            `codec:"5,pending_share_count"` // how many pending shares follow those
+	Limits     int                                            `codec:"6,limit_count"`         // how many signing limits follow those
+	Pools      []poolEntry                                    `codec:"7,pools"`               // what was copied from each pool's log
+	// What `splitkey slashing import` was given. Each start raises the slashing store to these.
+	Histories []historyEntry `codec:"100,imported_histories"`
+	// Only in a backup: the settings, the operator record, the pools' definitions, the forwarders' records and the address
+	// cache.
+	Enclosed []EnclosedFile `codec:"101,enclosed_files"`
+	Unknown  codec.Unknown
 }
 
 type entry struct {
-	Key       tbls.PublicKey  `codec:"1,pubkey"`
-	Validator ValidatorShares `codec:"2,validator"`
+	Key       tbls.PublicKey  `codec:"1,pubkey"`    // the validator's key
+	Validator ValidatorShares `codec:"2,validator"` // what the operator knows of the validator
 }
 
 type poolEntry struct {
-	ID   manifest.Digest `codec:"1,pool_id"`
-	Mark PoolMark        `codec:"2,mark"`
+	ID   manifest.Digest `codec:"1,pool_id"` // the pool
+	Mark PoolMark        `codec:"2,mark"`    // how far its log was copied
 }
 
 type historyEntry struct {
-	Key       tbls.PublicKey `codec:"1,pubkey"`
-	Watermark duty.Watermark `codec:"2,low_watermark"`
+	Key       tbls.PublicKey `codec:"1,pubkey"`        // the validator's key
+	Watermark duty.Watermark `codec:"2,low_watermark"` // over all of its imported histories
 }
 
 type limitEntry struct {
-	Name  GenerationName `codec:"1,generation"`
-	Limit Limit          `codec:"2,limit"`
+	Name  GenerationName `codec:"1,generation"` // the one that is limited
+	Limit Limit          `codec:"2,limit"`      // safety: kept with or without a share, until its generation is closed
 }
 
 // size is, as a rule, a little more than the vault takes for the contents.

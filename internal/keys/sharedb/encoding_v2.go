@@ -15,8 +15,8 @@ import (
 
 // OldLogPosition says how far a pool's old log had come.
 type OldLogPosition struct {
-	Takeover uint64 `codec:"1,takeover"`
-	Height   uint64 `codec:"2,height"`
+	Takeover uint64 `codec:"1,takeover"` // the number of the last takeover, or 0
+	Height   uint64 `codec:"2,height"`   // of the last entry
 }
 
 func (p OldLogPosition) before(other OldLogPosition) bool {

@@ -12,9 +12,9 @@ import (
 // GenerationName names one generation of one key. It names the pool too, because any pool's log can claim any key, and
 // no pool may stop another's validator.
 type GenerationName struct {
-	Pool       manifest.Digest `codec:"1,pool_id"`
-	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`
-	Generation uint32          `codec:"3,generation"`
+	Pool       manifest.Digest `codec:"1,pool_id"`    // the pool
+	PublicKey  tbls.PublicKey  `codec:"2,pubkey"`     // the validator's key
+	Generation uint32          `codec:"3,generation"` // its number
 }
 
 // NameOf returns the name of a sharing's generation.
@@ -29,7 +29,7 @@ func NameBefore(next *manifest.Sharing) GenerationName {
 
 // Limit is the end of one generation, whichever of its sharings we hold now or get later.
 type Limit struct {
-	Watermark duty.Watermark `codec:"1,watermark"` // the signing limit
+	Watermark duty.Watermark `codec:"1,watermark"` // the generation signs only under this. It never rises
 	// Successor is the digest of the one sharing that the generation goes to. It is zero if we know only of a later
 	// generation. A limit from the old log has OldSuccessors here, which is no sharing's digest.
 	Successor manifest.Digest `codec:"2,successors_digest"`

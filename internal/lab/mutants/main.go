@@ -1,4 +1,4 @@
-// Mutants plants the bugs of mutants/, and shows that a check catches each. mutants/run.sh runs it, and explains a mutant's file.
+// Command mutants plants the bugs of mutants/, and shows that a check catches each. mutants/run.sh runs it, and explains a mutant's file.
 package main
 
 import (

@@ -15,7 +15,7 @@ func (p *Page) Fields(types ...reflect.Type) {
 	for i := 0; i < len(f.queue); i++ {
 		t := f.queue[i]
 		comment, _ := f.source(t).typeComments(t.Name())
-		p.Heading(2, t.String())
+		p.Heading(2, title(t))
 		p.Text(comment)
 		if t.Kind() == reflect.Struct {
 			p.Table(f.rows(t), "Field", "Type", "Meaning")
@@ -29,7 +29,7 @@ func (p *Page) Fields(types ...reflect.Type) {
 func LinkTo[T any]() string { return LinkToType(reflect.TypeFor[T]()) }
 
 // LinkToType is LinkTo for a type that is known only at run time.
-func LinkToType(t reflect.Type) string { return link(t.String()) }
+func LinkToType(t reflect.Type) string { return link(title(t)) }
 
 type fieldTables struct {
 	*Page
@@ -60,10 +60,29 @@ func (f *fieldTables) rows(t reflect.Type) (rows [][]string) {
 			if strings.Contains(options, "omit") {
 				kind += ", optional"
 			}
-			rows = append(rows, []string{Code(cmp.Or(name, field.Name)), kind, strings.TrimPrefix(comments[field.Name], field.Name+" ")})
+			rows = append(rows, []string{Code(cmp.Or(name, field.Name)), kind, meaning(comments, field.Name)})
 		}
 	}
 	return rows
+}
+
+// meaning returns a field's comment, less its name in Go.
+func meaning(comments map[string]string, field string) string {
+	return strings.TrimPrefix(comments[field], field+" ")
+}
+
+// linkTo leads to a type's table, and sees that it gets one.
+func (f *fieldTables) linkTo(t reflect.Type) string {
+	if !slices.Contains(f.queue, t) {
+		f.queue = append(f.queue, t)
+	}
+	return link(title(t))
+}
+
+// title is a type's name, less any type arguments.
+func title(t reflect.Type) string {
+	name, _, _ := strings.Cut(t.String(), "[")
+	return name
 }
 
 func pointee(t reflect.Type) reflect.Type {
@@ -97,10 +116,7 @@ func (f *fieldTables) describe(t reflect.Type) string {
 		}
 		return "object with " + strings.Join(names, ", ")
 	case kind == reflect.Struct, kind == reflect.String && len(f.source(t).Constants(t.Name())) > 0:
-		if !slices.Contains(f.queue, t) {
-			f.queue = append(f.queue, t)
-		}
-		return link(t.String())
+		return f.linkTo(t)
 	}
 	encoded, _ := json.Marshal(reflect.Zero(t).Interface())
 	return jsonKind(encoded)

@@ -4,6 +4,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"iter"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ const module = "github.com/splitkey/splitkey/"
 
 // Source is the syntax of one package, less its tests.
 type Source struct {
+	dir       string
 	positions *token.FileSet
 	files     []*ast.File
 }
@@ -21,7 +23,7 @@ type Source struct {
 // ReadSource parses the package in dir, a path from the top of the repository.
 func ReadSource(t testing.TB, dir string) Source {
 	names, _ := filepath.Glob(filepath.Join(root(t), dir, "*.go"))
-	s := Source{positions: token.NewFileSet()}
+	s := Source{dir: dir, positions: token.NewFileSet()}
 	for _, name := range names {
 		if strings.HasSuffix(name, "_test.go") {
 			continue
@@ -72,6 +74,7 @@ func (s Source) ElementComments(variable string) (comments []string) {
 // typeComments returns the comment of a type, and those of its fields by their names.
 func (s Source) typeComments(name string) (comment string, fields map[string]string) {
 	fields = map[string]string{}
+	name, _, _ = strings.Cut(name, "[")
 	for _, declaration := range nodesIn[*ast.GenDecl](s.files...) {
 		for _, spec := range nodesIn[*ast.TypeSpec](declaration) {
 			if spec.Name.Name != name {
@@ -79,6 +82,9 @@ func (s Source) typeComments(name string) (comment string, fields map[string]str
 			}
 			comment = prose(declaration.Doc, spec.Doc)
 			for _, field := range nodesIn[*ast.Field](spec) {
+				if parts := nodesIn[*ast.Ident](field.Type); len(field.Names) == 0 && len(parts) > 0 { // embedded
+					fields[parts[len(parts)-1].Name] = prose(field.Doc, field.Comment)
+				}
 				for _, fieldName := range field.Names {
 					fields[fieldName.Name] = prose(field.Doc, field.Comment)
 				}
@@ -86,6 +92,23 @@ func (s Source) typeComments(name string) (comment string, fields map[string]str
 		}
 	}
 	return comment, fields
+}
+
+// values yields each constant or variable that is declared with one value, and its comment less its name.
+func (s Source) values() iter.Seq2[*ast.ValueSpec, string] {
+	return func(yield func(*ast.ValueSpec, string) bool) {
+		for _, declaration := range nodesIn[*ast.GenDecl](s.files...) {
+			for _, spec := range nodesIn[*ast.ValueSpec](declaration) {
+				above := spec.Doc
+				if !declaration.Lparen.IsValid() {
+					above = declaration.Doc
+				}
+				if len(spec.Values) == 1 && !yield(spec, strings.TrimPrefix(prose(above, spec.Comment), spec.Names[0].Name+" ")) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Constants returns the value and the comment of each constant of a string type.

@@ -2,7 +2,7 @@
 //
 // As a forwarder it passes nothing on, and repeats each knock that it sees in tunnels of its own (knocks.go).
 // As a caller it sends a hidden peer one segment again and again, with its own key and its pool's reader key (segments.go).
-// It speaks a line's protocol by hand, as docs/formats.md has it, since the product's code would hold it back.
+// It speaks a line's protocol by hand, as docs/reference/formats.md has it, since the product's code would hold it back.
 package repeater
 
 import (

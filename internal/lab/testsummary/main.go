@@ -1,4 +1,4 @@
-// Testsummary turns the output of `go test -json` into what `make test` prints.
+// Command testsummary turns the output of `go test -json` into what `make test` prints.
 //
 // With no argument it follows standard input, and prints each package's result and the output of each failed test.
 // Given the files of a whole run, it prints how many tests passed, failed and were skipped, and why they were skipped.

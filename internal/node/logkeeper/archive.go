@@ -18,22 +18,22 @@ import (
 
 // The formats of a pool's files.
 var (
-	RecordFormat = codec.Define[storedRecord]("stored record", 1)
-	MarkFormat   = codec.Define[finalMark]("final reading", 1)
+	RecordFormat = codec.Define[storedRecord]("stored record", 1) // in an operator's `pools/ID.records`
+	MarkFormat   = codec.Define[finalMark]("final reading", 1)    // an operator's `pools/ID.final`
 )
 
 type storedRecord struct {
-	Lane   anchor.Lane `codec:"1,lane"`
-	Record lane.Record `codec:"2,record"`
+	Lane   anchor.Lane `codec:"1,lane"`   // whose record it is
+	Record lane.Record `codec:"2,record"` // as the chain has it
 	// Proved is our signature on an ownFold, if we have verified the proof of its switches after just the records before it.
 	Proved *manifest.Signature `codec:"3,proved"`
 }
 
 // finalMark says that a lane had just these records as of a finalised block.
 type finalMark struct {
-	Lane anchor.Lane `codec:"1,lane"`
-	Tip  anchor.Tip  `codec:"2,tip"`
-	Time uint64      `codec:"3,block_time"`
+	Lane anchor.Lane `codec:"1,lane"`       // the one that was read
+	Tip  anchor.Tip  `codec:"2,tip"`        // safety: the lane had just these records as of a finalised block
+	Time uint64      `codec:"3,block_time"` // that block's
 }
 
 // archive is one pool's files, and the bodies that are in none. All of it can be fetched again. So a failed save stops

@@ -31,14 +31,14 @@ const (
 )
 
 // FoldFormat is that of the statement that we sign.
-var FoldFormat = codec.Define[ownFold]("own fold", 1)
+var FoldFormat = codec.Define[ownFold]("own fold", 1) // signed by an operator, for its own files
 
 type ownFold struct {
-	Lane anchor.Lane `codec:"1,lane"`
+	Lane anchor.Lane `codec:"1,lane"` // the one that was folded
 	// Proved is the word after a record whose proof holds. It is zero for a snapshot.
 	Proved   anchor.Word     `codec:"2,proved_word"`
-	Snapshot manifest.Digest `codec:"3,snapshot_hash"`
-	Pages    pagesName       `codec:"4,pages_name"` // zero unless the snapshot needs the file of pages
+	Snapshot manifest.Digest `codec:"3,snapshot_hash"` // the SHA-256 of a `pool state`, or zero
+	Pages    pagesName       `codec:"4,pages_name"`    // the first bytes of the file of pages that this state needs, or zero
 }
 
 func (f ownFold) digest() manifest.Digest { return manifest.Hash(FoldFormat, f) }

@@ -26,26 +26,28 @@ const (
 )
 
 // MessageFormat is that of a frame, after its Tag.
-var MessageFormat = codec.Define[message]("key manager message", 2)
+var MessageFormat = codec.Define[message]("key manager message", 2) // a frame on a link, after the byte 0x80
 
 // message is a frame between the key managers of two operators.
 type message struct {
-	GenerationCounts []generationCount       `codec:"3,generation_counts"`
-	Certificates     []*manifest.Certificate `codec:"4,certificates"`
+	GenerationCounts []generationCount       `codec:"3,generation_counts"`          // how far the sender knows some validators
+	Certificates     []*manifest.Certificate `codec:"4,certificates"`               // that the receiver lacks
 	Unused           []tbls.PublicKey        `codec:"5,doppelganger_checks_passed"` // the format requires it, and nothing reads it
-	WantedProofs     []proofRequest          `codec:"6,wanted_proofs"`
-	Proofs           []shareProof            `codec:"7,proofs"`
-	Summary          manifest.Digest         `codec:"100,summary"` // see greeting.go
-	Unknown          codec.Unknown
+	WantedProofs     []proofRequest          `codec:"6,wanted_proofs"`              // asked of a new member, before an old share is erased
+	Proofs           []shareProof            `codec:"7,proofs"`                     // the answers
+	// A hash in the place of a new link's counts, if those are over 1,024. They follow unless the peer sends the same hash
+	// within two minutes.
+	Summary manifest.Digest `codec:"100,summary"`
+	Unknown codec.Unknown
 }
 
 // generationCount says how many generations of a validator the sender knows. Two peers compare their counts, and the one
 // with the higher count sends its newest certificate to the other.
 type generationCount struct {
-	Key                  tbls.PublicKey `codec:"1,pubkey"`
-	Generations          uint32         `codec:"2,generations"` // the newest generation plus one, or zero for an unknown validator
-	DoppelgangerChecking bool           `codec:"3,doppelganger_check_open"`
-	Rank                 int            `codec:"4,rank"` // of its newest sharing, within the generation
+	Key                  tbls.PublicKey `codec:"1,pubkey"`                  // the validator's key
+	Generations          uint32         `codec:"2,generations"`             // the newest generation plus one, or zero for an unknown validator
+	DoppelgangerChecking bool           `codec:"3,doppelganger_check_open"` // the sender may not sign with the key yet
+	Rank                 int            `codec:"4,rank"`                    // of its newest sharing, within the generation
 	// Import names the doppelganger check of an imported key. With no check open, the count is a verdict on that.
 	Import  manifest.ImportName `codec:"100,import"`
 	Unknown codec.Unknown

@@ -36,15 +36,15 @@ const (
 
 // proofRequest asks a member to prove that it holds its share of a sharing. The epoch must be the present.
 type proofRequest struct {
-	keyapi.SharingName `codec:"1,sharing"`
-	Epoch              duty.Epoch `codec:"2,epoch"`
+	keyapi.SharingName `codec:"1,sharing"` // of the share to prove
+	Epoch              duty.Epoch          `codec:"2,epoch"` // the present one
 	Unknown            codec.Unknown
 }
 
 // shareProof is a member's proof that it holds its share of a certified sharing.
 type shareProof struct {
-	Request   proofRequest   `codec:"1,request"`
-	Signature tbls.Signature `codec:"2,signature"`
+	Request   proofRequest   `codec:"1,request"`   // what is answered
+	Signature tbls.Signature `codec:"2,signature"` // with the share, on the share proof statement
 }
 
 // proofBook has one epoch's proofs.

@@ -17,16 +17,16 @@ import (
 // Operators say only how they stand now, and an epoch is booked some 20 minutes later. So what kept validators from
 // signing waits in a file for each epoch, for whichever process books it.
 
-var causesFormat = codec.Define[causesFile]("accounts causes", 1)
+var causesFormat = codec.Define[causesFile]("accounts causes", 1) // `accounts/causes/EPOCH`, followed by its SHA-256
 
 type causesFile struct {
-	Validators []stoppage `codec:"1,validators"`
+	Validators []stoppage `codec:"1,validators"` // those that could not sign in an epoch that is yet to be booked
 }
 
 type stoppage struct {
-	Position int    `codec:"1,position"`
-	Cause    string `codec:"2,cause"`
-	Seen     int    `codec:"3,seen"`
+	Position int    `codec:"1,position"` // the validator's, in the pool's log
+	Cause    string `codec:"2,cause"`    // a finding's name
+	Seen     int    `codec:"3,seen"`     // in how many of the watch's reports
 }
 
 // causes has why some validators could not sign in one epoch: by position, how often each cause was seen.

@@ -38,8 +38,8 @@ type Asked struct {
 
 // Listing is a validator's place in the chain's registry.
 type Listing struct {
-	Index      duty.ValidatorIndex `codec:"1,index"`
-	Activation duty.Epoch          `codec:"2,activation_epoch"`
+	Index      duty.ValidatorIndex `codec:"1,index"`            // the validator's
+	Activation duty.Epoch          `codec:"2,activation_epoch"` // its first
 }
 
 // Open returns a Keeper that reads a pool's own nodes. The beacon client may be nil.

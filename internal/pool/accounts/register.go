@@ -25,19 +25,19 @@ type register struct {
 	unnamed     []int
 }
 
-var registerFormat = codec.Define[registerFile]("accounts register", 1)
+var registerFormat = codec.Define[registerFile]("accounts register", 1) // `accounts/register`, followed by its SHA-256
 
 type registerFile struct {
-	Pool        manifest.Digest `codec:"1,pool_id"`
-	Until       duty.Epoch      `codec:"2,until_epoch"`
-	Validators  []registered    `codec:"3,validators"`
+	Pool        manifest.Digest `codec:"1,pool_id"` // the pool
+	Until       duty.Epoch      `codec:"2,until_epoch"` // all that were active before it are listed
+	Validators  []registered    `codec:"3,validators"` // by position
 	Undeposited []int           `codec:"4,undeposited"`
 	Unnamed     []int           `codec:"5,unnamed"`
 }
 
 type registered struct {
-	Position int     `codec:"1,position"`
-	Listing  Listing `codec:"2,listing"`
+	Position int     `codec:"1,position"` // the validator's, in the pool's log
+	Listing  Listing `codec:"2,listing"`  // it is final
 }
 
 func (s store) registerPath() string { return filepath.Join(s.dir, "register") }

@@ -72,17 +72,17 @@ func (r *Roll) epochNow() duty.Epoch {
 	return r.Chain.EpochOf(slot)
 }
 
-var handoversFormat = codec.Define[handoversFile]("accounts handovers", 1)
+var handoversFormat = codec.Define[handoversFile]("accounts handovers", 1) // `accounts/handovers`, followed by its SHA-256
 
 // handoversFile keeps what certificates have said, since operators and the pool's store drop the older ones.
 type handoversFile struct {
-	Pool       manifest.Digest `codec:"1,pool_id"`
-	Validators []handovers     `codec:"2,validators"`
+	Pool       manifest.Digest `codec:"1,pool_id"`    // the pool
+	Validators []handovers     `codec:"2,validators"` // those with a certified handover
 }
 
 type handovers struct {
-	Position int             `codec:"1,position"`
-	Tenures  []survey.Tenure `codec:"2,tenures"`
+	Position int             `codec:"1,position"` // the validator's, in the pool's log
+	Tenures  []survey.Tenure `codec:"2,tenures"`  // oldest first
 }
 
 var errNoLog = errors.New("the pool has no records on the chain yet, and so no accounts; a pool of an earlier release must migrate first")

@@ -15,13 +15,15 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-var sheetFormat = codec.Define[sheet]("accounts sheet", 1)
+var sheetFormat = codec.Define[sheet]("accounts sheet", 1) // in `accounts/epochs` and `accounts/sums`, followed by its SHA-256
 
 // sheet is one epoch's lines, or the sums of a span's.
 type sheet struct {
-	Pool  manifest.Digest `codec:"1,pool_id"`
-	Span  Span            `codec:"2,span"`
-	Total []byte          `codec:"3,total"` // a row
+	Pool manifest.Digest `codec:"1,pool_id"` // the pool
+	Span Span            `codec:"2,span"`    // one epoch, or those between two multiples of 256 or 4,096
+	// A row, as varints: a bit for each column of a report that is not zero, from `attestations_due` to `remainder_wei`; those
+	// columns, zigzagged; a count of causes; and each cause's length, name and zigzagged count.
+	Total []byte `codec:"3,total"`
 	// Lines is deflated. A line is varints: its position less that of the line before, its generation, and its row.
 	// Most validators earn alike, so a line stands only where it is first used, after a 0. Later its number stands for it.
 	Lines []byte `codec:"4,lines"`

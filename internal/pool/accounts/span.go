@@ -15,8 +15,8 @@ import (
 
 // Span is some epochs in a row, with both ends. It is never empty.
 type Span struct {
-	From duty.Epoch `json:"from_epoch" codec:"1,from_epoch"`
-	To   duty.Epoch `json:"to_epoch" codec:"2,to_epoch"`
+	From duty.Epoch `json:"from_epoch" codec:"1,from_epoch"` // the first
+	To   duty.Epoch `json:"to_epoch" codec:"2,to_epoch"`     // the last
 }
 
 // Len counts the epochs.

@@ -83,10 +83,11 @@ func (t terms) choose(only []int, epoch duty.Epoch) (c choice) {
 	return c
 }
 
-var splitFormat = codec.Define[splitFile]("accounts split", 1)
+var splitFormat = codec.Define[splitFile]("accounts split", 1) // in `accounts/splits`, followed by its SHA-256
 
 // splitFile has the lines of the validators that change hands in a span: a sheet for each epoch in which terms begin.
 type splitFile struct {
+	// Of the validators that change their customer in a span. Each has the terms that begin in its first epoch.
 	Sheets []sheet `codec:"1,sheets"`
 }
 

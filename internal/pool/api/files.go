@@ -19,20 +19,22 @@ import (
 
 const jobSuffix = ".job"
 
+// In a pool's `jobs/ID.job`: a nonce (24), and the record under XChaCha20-Poly1305 with the secret in `jobs/key.vault`, and
+// ID as further data.
 var jobFormat = codec.Define[storedJob]("api job", 1)
 
 // storedJob is a job as its file has it. One that has not ended is queued, or was running.
 type storedJob struct {
-	Name    string         `codec:"1,idempotency_key"`
-	Number  uint64         `codec:"2,number"` // counts the jobs, in the order of their first requests
-	Kind    Kind           `codec:"3,kind"`
-	Request []byte         `codec:"4,request"`
-	Created mandate.Moment `codec:"5,created"`
+	Name    string         `codec:"1,idempotency_key"` // the job's ID is the first 16 bytes of its SHA-256, in hex
+	Number  uint64         `codec:"2,number"`          // counts the jobs, in the order of their first requests
+	Kind    Kind           `codec:"3,kind"`            // `create` or `exit`
+	Request []byte         `codec:"4,request"`         // the JSON body, in one form
+	Created mandate.Moment `codec:"5,created"`         // in Unix milliseconds
 
-	Ended   mandate.Moment   `codec:"6,ended"`
-	Problem *Problem         `codec:"7,problem"`
-	Keys    []tbls.PublicKey `codec:"8,pubkeys"`
-	Result  []byte           `codec:"9,result"` // not kept in memory
+	Ended   mandate.Moment   `codec:"6,ended"`   // zero while it is queued or runs
+	Problem *Problem         `codec:"7,problem"` // why it has failed
+	Keys    []tbls.PublicKey `codec:"8,pubkeys"` // those of the result
+	Result  []byte           `codec:"9,result"`  // the deposits or exits, as the API serves them; not kept in memory
 	Unknown codec.Unknown
 }
 

@@ -1,4 +1,4 @@
-// Package auto-replacer replaces dead and cheating members with no person involved, under the guardian's auto-replace policy.
+// Package autoreplace replaces dead and cheating members with no person involved, under the guardian's auto-replace policy.
 //
 // Nothing rests on the auto-replacer's honesty. It has only the hot key, and the operators hold each of its entries to the
 // rule: see package keys/poolstate. The auto-replacer decides when to try, and package pool/coordinator does the work.

@@ -36,13 +36,13 @@ func CheckName(name string) error {
 
 // Term is the time of one customer: from an epoch, until the next term begins.
 type Term struct {
-	From duty.Epoch `codec:"1,from_epoch"`
-	Name string     `codec:"2,customer"` // empty for none
+	From duty.Epoch `codec:"1,from_epoch"` // it lasts until the next term
+	Name string     `codec:"2,customer"`   // empty for none
 }
 
 // History is one validator's terms, oldest first.
 type History struct {
-	Terms []Term `codec:"1,terms"`
+	Terms []Term `codec:"1,terms"` // oldest first
 	// Changed is the time of the last change, in Unix nanoseconds. Of two histories, the later one counts.
 	Changed int64 `codec:"2,changed_ns"`
 }
@@ -88,8 +88,8 @@ func (b Book) Assign(validator manifest.Digest, term Term, now time.Time) {
 
 // Group is the validators that have one history. A Book is stored as its groups.
 type Group struct {
-	History    `codec:"1,history"`
-	Validators []manifest.Digest `codec:"2,validator_ids"`
+	History    `codec:"1,history"` // of each of these validators
+	Validators []manifest.Digest   `codec:"2,validator_ids"` // sorted
 }
 
 // Groups returns the same list for the same book.

@@ -12,17 +12,17 @@ import (
 // Only the whole key derives the address of its claim, and the status has no keystore. So an import and a stop note that
 // address. The status asks the chain about it, and no decision rests on the note.
 
-var openClaimsFormat = codec.Define[openClaims]("open claims", 1)
+var openClaimsFormat = codec.Define[openClaims]("open claims", 1) // in `pool.db`
 
 type openClaims struct {
-	Claims  []ClaimAddress `codec:"1,claims"`
+	Claims  []ClaimAddress `codec:"1,claims"` // of the keys that an import or a stop has been given. The status asks the chain about them
 	Unknown codec.Unknown
 }
 
 // ClaimAddress says where a validator's claim lies.
 type ClaimAddress struct {
-	PublicKey tbls.PublicKey `codec:"1,pubkey"`
-	Address   duty.Address   `codec:"2,address"`
+	PublicKey tbls.PublicKey `codec:"1,pubkey"`  // the validator's
+	Address   duty.Address   `codec:"2,address"` // of its claim, which only the whole key derives
 }
 
 // OpenClaims returns the claims that a command may have left held, for a key that the pool does not sign for.

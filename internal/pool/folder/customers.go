@@ -18,13 +18,13 @@ import (
 // The store has a copy for the folders that share it. Payouts follow the customers, so that copy counts only under the
 // present hot key's signature.
 
-var customersFormat = codec.Define[signedCustomers]("customers", 1)
+var customersFormat = codec.Define[signedCustomers]("customers", 1) // `customers.cbor`, and in `pool.db`; signed
 
 type signedCustomers struct {
-	Pool      manifest.Digest    `codec:"1,pool_id"`
-	Groups    []customers.Group  `codec:"2,groups"`
-	Signer    manifest.Key       `codec:"3,hot_key"`
-	Signature manifest.Signature `codec:"4,signature,unsigned"`
+	Pool      manifest.Digest    `codec:"1,pool_id"`            // the pool's
+	Groups    []customers.Group  `codec:"2,groups"`             // each validator is in at most one
+	Signer    manifest.Key       `codec:"3,hot_key"`            // the signer. The store's copy counts only if the log names this key
+	Signature manifest.Signature `codec:"4,signature,unsigned"` // by that key
 	Unknown   codec.Unknown
 	Original  codec.Original
 }

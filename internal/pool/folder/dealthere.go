@@ -25,11 +25,11 @@ const (
 	placeFile = "dealt-here.mark"
 )
 
-var dealtHereFormat = codec.Define[dealtHere]("keys dealt here", 1)
+var dealtHereFormat = codec.Define[dealtHere]("keys dealt here", 1) // `dealt-here.json`
 
 // dealtHere names the first sharings of the new keys that this folder has dealt.
 type dealtHere struct {
-	Sharings []manifest.Digest `codec:"1,sharings"`
+	Sharings []manifest.Digest `codec:"1,sharings"` // the first sharings of the new keys that this folder has dealt
 	// Place stands for the folder's path and its mark. It is zero in a file of an earlier release.
 	Place   manifest.Digest `codec:"100,place"`
 	Unknown codec.Unknown

@@ -17,17 +17,18 @@ import (
 
 const dealtImportsFile = "dealt-imports.json"
 
+// Of the old log, and only read: `dealt-imports.json`, in a pool's folder and beside a guardian key.
 var dealtImportsFormat = codec.Define[dealtImports]("imports dealt", 1)
 
 type dealtImports struct {
-	Imports []dealtImport `codec:"1,imports"`
+	Imports []dealtImport `codec:"1,imports"` // each was noted before its sharing went to the old log
 	Unknown codec.Unknown
 }
 
 type dealtImport struct {
-	Pool      manifest.Digest    `codec:"1,pool_id"`
-	PublicKey tbls.PublicKey     `codec:"2,pubkey"`
-	Members   manifest.Committee `codec:"3,members"`
+	Pool      manifest.Digest    `codec:"1,pool_id"` // the pool's
+	PublicKey tbls.PublicKey     `codec:"2,pubkey"`  // the validator's
+	Members   manifest.Committee `codec:"3,members"` // to whom it was dealt
 }
 
 // CheckNeverDealt fails if this pool has dealt, before its migration, one of some keys of which the log has no shares.

@@ -21,13 +21,13 @@ import (
 // forgivenDir lies in EvidenceDir, and has the evidence against operators whose bar was lifted.
 const forgivenDir = "forgiven"
 
-var evidenceFormat = codec.Define[evidenceFile]("evidence file", 2)
+var evidenceFormat = codec.Define[evidenceFile]("evidence file", 2) // `evidence/*.json`
 
 // evidenceFile keeps what a Byzantine operator has signed, for a person to read.
 type evidenceFile struct {
-	Operator manifest.OperatorRecord `codec:"1,operator_record"`
-	Fault    string                  `codec:"2,fault"`
-	Evidence dkg.Evidence            `codec:"3,evidence"`
+	Operator manifest.OperatorRecord `codec:"1,operator_record"` // the Byzantine operator
+	Fault    string                  `codec:"2,fault"`           // what the operator did, in words
+	Evidence dkg.Evidence            `codec:"3,evidence"`        // what the operator signed
 	Unknown  codec.Unknown
 }
 

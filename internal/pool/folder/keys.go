@@ -21,11 +21,11 @@ const (
 	payerKind    = "payer"
 )
 
-var signingKeyFormat = codec.Define[signingKey]("signing key", 1)
+var signingKeyFormat = codec.Define[signingKey]("signing key", 1) // all that `pool.vault` or the guardian's vault holds
 
 // signingKey is what the vault of the hot key, of a guardian key or of the payer holds.
 type signingKey struct {
-	Seed    [ed25519.SeedSize]byte `codec:"1,seed"`
+	Seed    [ed25519.SeedSize]byte `codec:"1,seed"` // of an Ed25519 key. Secret
 	Unknown codec.Unknown
 }
 

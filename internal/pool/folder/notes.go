@@ -17,15 +17,15 @@ import (
 // Neither the log nor an operator can confirm the store's notes of plans, deposits and erasures. So the hot key signs for
 // them, and a row that somebody else has put there is not believed.
 
-var sealFormat = codec.Define[seal]("store seal", 1)
+var sealFormat = codec.Define[seal]("store seal", 1) // in `pool.db`; signed
 
 // seal lists the notes that a holder of the hot key has made.
 type seal struct {
-	Pool      manifest.Digest    `codec:"1,pool_id"`
-	Deposits  []tbls.PublicKey   `codec:"2,deposits"`
-	Erasures  []manifest.Digest  `codec:"3,erasures"` // by erasureDigest
-	Plans     []manifest.Digest  `codec:"4,plans"`    // validator ids
-	Signature manifest.Signature `codec:"5,signature,unsigned"`
+	Pool      manifest.Digest    `codec:"1,pool_id"`            // whose store it is
+	Deposits  []tbls.PublicKey   `codec:"2,deposits"`           // the keys whose deposits were written
+	Erasures  []manifest.Digest  `codec:"3,erasures"`           // for each erasure, the SHA-256 of its validator id, its operator (4) and its generation (4)
+	Plans     []manifest.Digest  `codec:"4,plans"`              // validator ids
+	Signature manifest.Signature `codec:"5,signature,unsigned"` // by the hot key
 	Unknown   codec.Unknown
 	Original  codec.Original
 }

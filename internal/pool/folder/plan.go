@@ -11,11 +11,11 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
-var planFormat = codec.Define[plan]("lane plan", 1)
+var planFormat = codec.Define[plan]("lane plan", 1) // in `pool.db`; signed
 
 // plan is an order for new validators that has no mandate yet. Only the store has it.
 type plan struct {
-	Order mandate.Create `codec:"1,order"`
+	Order mandate.Create `codec:"1,order"` // what the guardian is to sign
 	// Signature is the hot key's. The guardian may sign a plan unseen, so whoever can write to the store must not
 	// choose it.
 	Signature manifest.Signature `codec:"2,signature,unsigned"`
@@ -23,12 +23,12 @@ type plan struct {
 	Original  codec.Original
 }
 
-var oldPlanFormat = codec.Define[oldPlan]("pool plan", 1)
+var oldPlanFormat = codec.Define[oldPlan]("pool plan", 1) // of the old log, and only read: in `pool.db`; signed
 
 // oldPlan is a plan from before the pool's migration. A later plan hides it.
 type oldPlan struct {
-	Order     poollog.Create     `codec:"1,order"`
-	Signature manifest.Signature `codec:"2,signature,unsigned"`
+	Order     poollog.Create     `codec:"1,order"`              // it is mandated as a creation order with the same terms
+	Signature manifest.Signature `codec:"2,signature,unsigned"` // by the hot key
 	Unknown   codec.Unknown
 	Original  codec.Original
 }

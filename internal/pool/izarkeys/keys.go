@@ -21,13 +21,13 @@ import (
 
 const extension = ".certificate"
 
-var keyFormat = codec.Define[Key]("finished leanXMSS key", 1)
+var keyFormat = codec.Define[Key]("finished leanXMSS key", 1) // in a pool's `izar/KEY.certificate`
 
 // Key is a finished key. All of it is public.
 type Key struct {
-	Certificate izarkey.Certificate `codec:"1,certificate"`
-	ChainID     uint64              `codec:"2,chain_id"`
-	Possession  []byte              `codec:"3,proof_of_possession"`
+	Certificate izarkey.Certificate `codec:"1,certificate"`         // signed by all four
+	ChainID     uint64              `codec:"2,chain_id"`            // which the proof names
+	Possession  []byte              `codec:"3,proof_of_possession"` // the signature at leaf 0
 
 	registration izar.Registration `codec:"-"`
 }

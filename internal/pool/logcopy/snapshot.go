@@ -16,12 +16,13 @@ import (
 // A snapshot cannot be checked against the chain, and a false one could name a thief's machines as the operators. So it
 // lies in the folder and never in a store that others can write, and it counts only under the folder's own signature.
 
-var snapshotFormat = codec.Define[signedSnapshot]("signed pool state", 1)
+var snapshotFormat = codec.Define[signedSnapshot]("signed pool state", 1) // in `pool.db`; signed
 
 type signedSnapshot struct {
-	State     []byte             `codec:"1,state"`
-	Signature manifest.Signature `codec:"2,signature"`
-	Bodiless  []uint64           `codec:"3,bodiless"`
+	State     []byte             `codec:"1,state"`     // a `pool state`
+	Signature manifest.Signature `codec:"2,signature"` // by the hot key
+	// The records, counted from 1, that their headers have voided. Any other body that the store lacks is fetched again.
+	Bodiless []uint64 `codec:"3,bodiless"`
 }
 
 func (s *signedSnapshot) digest() manifest.Digest {

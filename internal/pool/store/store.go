@@ -18,6 +18,11 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
+// Layout: A pool's store
+//
+// A pool's store (`pool.db`) is a SQLite database of records. In PostgreSQL the same tables lie in a schema, named
+// `splitkey_` and the first 8 bytes of the pool's id in hex.
+
 // version is that of the tables. A build refuses a store of any other.
 const version = 1
 

@@ -7,8 +7,8 @@ import (
 
 // Tenure says from which epoch a generation's members answer for a validator's duties. It ends where the next begins.
 type Tenure struct {
-	Generation uint32     `codec:"1,generation"`
-	From       duty.Epoch `codec:"2,from_epoch"`
+	Generation uint32     `codec:"1,generation"` // its number
+	From       duty.Epoch `codec:"2,from_epoch"` // the first for which its members answer
 }
 
 // FirstTenure returns that of generation 0. A generated key is the pool's from its switch on, and an imported one from the
