@@ -28,9 +28,9 @@ type register struct {
 var registerFormat = codec.Define[registerFile]("accounts register", 1) // `accounts/register`, followed by its SHA-256
 
 type registerFile struct {
-	Pool        manifest.Digest `codec:"1,pool_id"` // the pool
+	Pool        manifest.Digest `codec:"1,pool_id"`     // the pool
 	Until       duty.Epoch      `codec:"2,until_epoch"` // all that were active before it are listed
-	Validators  []registered    `codec:"3,validators"` // by position
+	Validators  []registered    `codec:"3,validators"`  // by position
 	Undeposited []int           `codec:"4,undeposited"`
 	Unnamed     []int           `codec:"5,unnamed"`
 }
