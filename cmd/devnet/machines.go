@@ -45,7 +45,13 @@ func depotCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "depot DIR --listen HOST:PORT",
 		Short: "Several machines, in place of copying: hand each host its part of DIR, and take in its record",
-		Args:  cobra.ExactArgs(1),
+		Long: `Hands each host only its own operators, and takes in its record at the end, so only bin/ has to be copied.
+It asks for no password and hands out the run's keys: keep it on a closed network.`,
+		Example: `  hub$   devnet depot run --listen :8999 &
+  hub$   devnet chain run; wait
+  alpha$ devnet host run --operators 1-4 --data /mnt/data --record record --depot hub:8999
+  hub$   devnet gather run run run/records/* && devnet audit run`,
+		Args: cobra.ExactArgs(1),
 	}
 	address := cmd.Flags().String("listen", "", "such as :8999. Whoever can reach it gets the run's keys")
 	require(cmd, "listen")
@@ -63,7 +69,13 @@ func keysCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "keys DIR",
 		Short: "Several machines, after prepare --keys dkg and before chain: have the operators make their keys",
-		Args:  cobra.ExactArgs(1),
+		Long: `Has the operators make their keys, after prepare --keys dkg. Run it on the chain's machine, beside a depot and
+before the chain. It waits until every operator listens, and the hosts' --timeout must cover the whole DKG.
+This pool never learns the genesis time, so it cannot change committees during the run.`,
+		Example: `  hub$   devnet depot run --listen :8999 &
+  alpha$ devnet host run --operators 1-20 --data /mnt/data --record record --depot hub:8999 --timeout 30m
+  hub$   devnet keys run && devnet chain run; wait`,
+		Args: cobra.ExactArgs(1),
 	}
 	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "how long to wait until every operator listens")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -76,7 +88,13 @@ func hostCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "host DIR --operators FIRST-LAST --data FOLDER --record FOLDER",
 		Short: "Several machines, 3: run a range of operators; after a power cut, run it again",
-		Args:  cobra.ExactArgs(1),
+		Long: `Runs a range of operators. It copies their folders to --data once, and each run needs folders of its own.
+One machine can run several hosts. The record takes about 8 kB a duty.
+
+After a real power cut, give the same command again; --record must lie on storage that survives the cut.
+The host then records a kill with a power loss from its last heartbeat on, looks at every store before the
+operator can touch it, and carries on with the faults. The chain's machine must stay up.`,
+		Args: cobra.ExactArgs(1),
 	}
 	var cfg devnet.HostConfig
 	operators := cmd.Flags().String("operators", "", "the operators to run, such as 1-75")
@@ -102,7 +120,12 @@ func gatherCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "gather DIR RECORD...",
 		Short: "Several machines, 4: merge the chain's and the hosts' record folders into DIR, for audit",
-		Args:  cobra.MinimumNArgs(2),
+		Long: `Merges the chain's and the hosts' record folders into DIR, for audit.
+--faults adds what was done by other means, with a line for each operator and times in Unix milliseconds.
+The record marks those faults as unplanned:
+
+  {"operator": 3, "do": "partition", "from_ms": 1799055001000, "to_ms": 1799055009000}`,
+		Args: cobra.MinimumNArgs(2),
 	}
 	outside := cmd.Flags().String("faults", "", "a faults.jsonl of what was done from outside, such as real partitions")
 	cmd.RunE = func(_ *cobra.Command, args []string) error { return devnet.Gather(args[0], args[1:], *outside) }

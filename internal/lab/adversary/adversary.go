@@ -1,14 +1,3 @@
-// Package adversary is a Byzantine operator that tries to get validators slashed, and to make them miss duties.
-// The adversary wraps the honest engine. Like that engine, the adversary is a state machine with no goroutine,
-// clock or map order, so a real process and a simulation tell the same lies.
-//
-// The gang is all the Byzantine operators of a run. The adversary holds the whole gang's shares, and keeps no slashing store.
-// When a value could get a validator slashed, the adversary abandons its current lie and helps that value along.
-// The adversary submits no other signature, because that would hide a failure of the honest members.
-// The adversary never sends on another operator's link.
-//
-// Only collectors receive the honest partials. When the adversary is not a collector, it learns from the votes
-// what is being signed. It then sends its own partials to the honest collectors, which submit the signature.
 package adversary
 
 import (

@@ -1,6 +1,3 @@
-// Package audit judges a devnet run from its run record alone. The audit believes no verdict in the record,
-// checks every signature itself, and has slashing rules of its own. So a mistake in the operators
-// or in the simulated chain cannot hide itself. "Rule N" in this package is the scenario format's rule N.
 package audit
 
 import (
@@ -28,8 +25,8 @@ const (
 	WrongBlock        // a block or a registration that pays another than the fee recipient, or lacks the graffiti
 	BlindSigning      // under an unknown fork, or on a node that is syncing or optimistic
 	Overlap           // a share signed in an epoch of another generation
-	WrongTarget       // the second part of the format's rule 5
-	WrongSource       // its third part
+	WrongTarget       // an attestation names another target than the chain's
+	WrongSource       // likewise for the source
 	UnrevealedPayload // under 99% of the self-built envelopes came in time
 	LostFees          // the pool earned much less than its honest members were offered
 	ReusedLeaf        // two uses of one leanXMSS leaf could each reach a threshold

@@ -1,6 +1,3 @@
-// Package chain is the simulated beacon chain. A World computes, from a plan and the time, which validator owes which duty
-// and what each operator's beacon node shows. Serve puts the standard Beacon API in front of a World,
-// and verifies, judges and records everything that is submitted.
 package chain
 
 import (

@@ -1,9 +1,3 @@
-// Package devnet runs a scenario with real processes, and leaves a record of it.
-//
-// A run has five parts. Prepare deals the keys and writes the folders. Chain serves the simulated
-// chain, and starts it once every operator is ready. Host runs a range of operators and their faults.
-// Gather merges what those two recorded, and Audit judges it. Run does the first four on one machine.
-// The operators can also make the keys themselves, before the chain starts: Run or Keys has them do so.
 package devnet
 
 import (

@@ -1,9 +1,3 @@
-// Package ledger is the simulated execution chain: a Go twin of our two contracts behind JSON-RPC.
-//
-// It takes real signed transactions, and funds every sender. It has no goroutine and no timer: each request first
-// builds the blocks that its Consensus says have come. So it runs in virtual time as it does in real time.
-//
-// Until Begin, each transaction gets a block of its own at once, which has time 0 and is final.
 package ledger
 
 import (

@@ -1,10 +1,3 @@
-// Package packets puts each operator of a scenario in a network namespace of its own, and carries their IP packets.
-//
-// A namespace has a loopback and one TUN device. This process reads every packet from the sender's device, and writes
-// it to the receiver's when the scenario says. So delays, losses and limits fall under the kernel's own TCP and UDP.
-//
-// The namespaces have no names, and no link to the machine's own network. They end with the last process that uses
-// them, so even SIGKILL leaves nothing to clean up. journal/decisions/real-packets.md has the reasons.
 package packets
 
 import (

@@ -10,10 +10,10 @@ import (
 
 // The files of the extra duties. They are empty or absent unless the scenario asks for some.
 const (
-	Committees Lines[Committee] = "committees.jsonl"
-	Selections Lines[Selection] = "selections.jsonl"
-	Extras     Lines[Extra]     = "extras.jsonl"
-	Blocks     Lines[Block]     = "blocks.jsonl"
+	Committees Lines[Committee] = "committees.jsonl" // who sat where, in each beacon committee and sync subnet
+	Selections Lines[Selection] = "selections.jsonl" // each member's selection proof
+	Extras     Lines[Extra]     = "extras.jsonl"     // the unslashable messages that the chain received
+	Blocks     Lines[Block]     = "blocks.jsonl"     // what the blocks' headers do not show
 )
 
 // Committee is a beacon committee, a subnet of the sync committee or a payload committee, in one measured slot.

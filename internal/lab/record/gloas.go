@@ -8,10 +8,10 @@ import (
 
 // The files of Gloas. They are empty or absent unless the scenario has that fork.
 const (
-	Payloads       Lines[Payload]  = "payloads.jsonl"
-	PayloadImports Lines[Import]   = "payload_imports.jsonl"
-	Envelopes      Lines[Envelope] = "envelopes.jsonl"
-	Offers         Lines[Offer]    = "offers.jsonl"
+	Payloads       Lines[Payload]  = "payloads.jsonl"        // when each slot's payload came, if it did
+	PayloadImports Lines[Import]   = "payload_imports.jsonl" // when each node had each payload
+	Envelopes      Lines[Envelope] = "envelopes.jsonl"       // the self-built envelopes that the nodes received
+	Offers         Lines[Offer]    = "offers.jsonl"          // what each node could have earned
 )
 
 // Payload is the moment at which the payload of a measured slot's block came. A payload that never came has no line.

@@ -7,8 +7,8 @@ import (
 
 // The files of Izar. They are absent unless the scenario has that fork.
 const (
-	XMSSKeys  Lines[XMSSKey]  = "xmss_keys.jsonl"
-	Crossings Lines[Crossing] = "crossings.jsonl"
+	XMSSKeys  Lines[XMSSKey]  = "xmss_keys.jsonl" // each certified leanXMSS key
+	Crossings Lines[Crossing] = "crossings.jsonl" // what the fork made of each validator
 
 	// UsesDir has a file of Use for each process, named as those of PartialsDir are.
 	UsesDir = "uses"

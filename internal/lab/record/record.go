@@ -21,20 +21,20 @@ import (
 
 // The files of a record, by their names in its folder. See CreatePartials for the rest.
 const (
-	ScenarioFile = "scenario.yaml"
+	ScenarioFile = "scenario.yaml" // the scenario as it was run
 
-	ClusterFile Document[Cluster] = "cluster.json"
-	RunFile     Document[Run]     = "run.json"
-	ReportFile  Document[Report]  = "report.json"
+	ClusterFile Document[Cluster] = "cluster.json" // the clock and the public keys
+	RunFile     Document[Run]     = "run.json"     // what only the launcher knows
+	ReportFile  Document[Report]  = "report.json"  // the verdict and the figures
 
-	Slots       Lines[Slot]           = "slots.jsonl"
-	Imports     Lines[Import]         = "imports.jsonl"
-	Duties      Lines[Duty]           = "duties.jsonl"
-	Submissions Lines[Submission]     = "submissions.jsonl"
-	Faults      Lines[scenario.Fault] = "faults.jsonl"   // as they really happened, in Unix time
-	Stores      Lines[Store]          = "stores.jsonl"   // optional
-	Successors  Lines[Successor]      = "heirs.jsonl"    // optional
-	Policies    Lines[Policy]         = "policies.jsonl" // optional
+	Slots       Lines[Slot]           = "slots.jsonl"       // the canonical chain
+	Imports     Lines[Import]         = "imports.jsonl"     // when each node had each block
+	Duties      Lines[Duty]           = "duties.jsonl"      // the attestations and proposals owed
+	Submissions Lines[Submission]     = "submissions.jsonl" // those that the chain received
+	Faults      Lines[scenario.Fault] = "faults.jsonl"      // as they really happened, in Unix time
+	Stores      Lines[Store]          = "stores.jsonl"      // the slashing stores after kills; optional
+	Successors  Lines[Successor]      = "heirs.jsonl"       // the generations dealt during the run; optional
+	Policies    Lines[Policy]         = "policies.jsonl"    // the policies ordered during the run; optional
 )
 
 // OperatorDir returns the folder that holds an operator's pid file.

@@ -25,6 +25,29 @@ func (p *Page) Fields(types ...reflect.Type) {
 	}
 }
 
+// Keys adds a struct's comment, and a table of its YAML keys with their comments. The value gives their defaults.
+func (p *Page) Keys(s Source, defaults any) {
+	value := reflect.ValueOf(defaults)
+	comment, comments := s.typeComments(value.Type().Name())
+	var rows [][]string
+	for field, given := range value.Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+		if name == "" || name == "-" {
+			continue
+		}
+		if comments[field.Name] == "" {
+			p.t.Errorf("the key %s needs a comment", name)
+		}
+		shown := ""
+		if encoded, err := json.Marshal(given.Interface()); err == nil && !given.IsZero() && given.Kind() != reflect.Struct {
+			shown = Code(strings.NewReplacer(`"`, "", ":", ": ", ",", ", ").Replace(string(encoded)))
+		}
+		rows = append(rows, []string{Code(name), shown, meaning(comments, field.Name)})
+	}
+	p.Text(comment)
+	p.Table(rows, "Key", "Default", "Meaning")
+}
+
 // LinkTo leads to the table that Fields gives a type.
 func LinkTo[T any]() string { return LinkToType(reflect.TypeFor[T]()) }
 

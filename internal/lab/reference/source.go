@@ -123,6 +123,16 @@ func (s Source) Constants(typeName string) (rows [][]string) {
 	return rows
 }
 
+// Named returns the value and the comment of each string constant whose name begins in a certain way.
+func (s Source) Named(prefix string) (rows [][]string) {
+	for spec, comment := range s.values() {
+		if value, ok := literal(spec.Values[0]); ok && strings.HasPrefix(spec.Names[0].Name, prefix) {
+			rows = append(rows, []string{Code(value), comment})
+		}
+	}
+	return rows
+}
+
 // Literals returns each string literal that begins in a certain way.
 func (s Source) Literals(prefix string) (found []string) {
 	for _, node := range nodesIn[*ast.BasicLit](s.files...) {

@@ -2,18 +2,17 @@ package scenario
 
 // The dialects of the Beacon API. The first two differ in what a beacon node that is in sync gives as its sync_distance.
 const (
-	DialectDistance = "distance" // its clock's slot less its head's
-	DialectZero     = "zero"     // 0
+	DialectDistance = "distance" // `sync_distance` is its clock's slot less its head's
+	DialectZero     = "zero"     // `sync_distance` is 0
 
-	// DialectCaching is DialectDistance, but the node keeps its first attestation data of each slot.
+	// DialectCaching is as `distance`, but the node keeps its first attestation data of each slot.
 	DialectCaching = "caching"
 
-	// Each of these has the habits of one client. Package chain lists them.
-	DialectLighthouse = "lighthouse"
-	DialectTeku       = "teku"
-	DialectNimbus     = "nimbus"
-	DialectPrysm      = "prysm"
-	DialectGrandine   = "grandine"
+	DialectLighthouse = "lighthouse" // Lighthouse's habits, which package chain lists
+	DialectTeku       = "teku"       // Teku's habits, which package chain lists
+	DialectNimbus     = "nimbus"     // Nimbus's habits, which package chain lists
+	DialectPrysm      = "prysm"      // Prysm's habits, which package chain lists
+	DialectGrandine   = "grandine"   // Grandine's habits, which package chain lists
 )
 
 var dialects = []string{

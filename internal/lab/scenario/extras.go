@@ -10,16 +10,23 @@ import (
 // keeps its meaning and its cost; turn on those that yours is about. What they gain was not measured.
 // journal/decisions/duties.md has their cost, and journal/decisions/gloas-in-the-lab.md those of Gloas.
 type Extras struct {
-	Aggregation      bool    `yaml:"aggregation,omitempty"`
-	CommitteeLength  int     `yaml:"committee_length,omitempty"`   // others' validators fill beacon committees up to this
-	SyncCommittee    int     `yaml:"sync_committee,omitempty"`     // our positions, of 512
-	SyncPeriodEpochs int     `yaml:"sync_period_epochs,omitempty"` // 0: 256
-	Preparation      bool    `yaml:"preparation,omitempty"`        // nodes know no fee recipient until they are told
-	Graffiti         string  `yaml:"graffiti,omitempty"`
-	BuilderShare     float64 `yaml:"builder_share,omitempty"`      // of the slots, in which a builder bids most
-	Blobs            int     `yaml:"blobs,omitempty"`              // in each block
-	FuluEpoch        int     `yaml:"fulu_epoch,omitempty"`         // measured epoch; Electra holds before it
-	UnknownForkEpoch int     `yaml:"unknown_fork_epoch,omitempty"` // measured epoch from which nothing may be signed
+	Aggregation     bool `yaml:"aggregation,omitempty"`      // about 16 members of each beacon committee owe an aggregate
+	CommitteeLength int  `yaml:"committee_length,omitempty"` // others' validators fill beacon committees up to this
+	// Our validators' positions among the 512. Each member owes a message in every slot, and one time in eight a
+	// contribution.
+	SyncCommittee    int `yaml:"sync_committee,omitempty"`
+	SyncPeriodEpochs int `yaml:"sync_period_epochs,omitempty"` // how long a sync committee serves; 0: 256
+	// A node pays itself, unless its operator named the fee recipient in this epoch or the two before.
+	Preparation bool   `yaml:"preparation,omitempty"`
+	Graffiti    string `yaml:"graffiti,omitempty"` // every operator is set up with it
+	// Operators use a builder. In this share of the slots it bids most, if the proposer has registered. Under Gloas three
+	// honest builders bid in those slots, and a node's own payload is worth 40% of a bid.
+	BuilderShare float64 `yaml:"builder_share,omitempty"`
+	Blobs        int     `yaml:"blobs,omitempty"` // in each block
+	// The chain is at Electra until this measured epoch. If Gloas begins in the same epoch, nobody owes preferences or auths
+	// for its first slot.
+	FuluEpoch        int `yaml:"fulu_epoch,omitempty"`
+	UnknownForkEpoch int `yaml:"unknown_fork_epoch,omitempty"` // measured epoch from which nothing may be signed
 
 	Gloas `yaml:",inline"`
 }

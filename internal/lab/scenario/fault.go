@@ -7,27 +7,29 @@ type Action string
 
 // The actions.
 const (
-	Kill       Action = "kill"
-	Pause      Action = "pause"
-	Isolate    Action = "isolate"
-	Partition  Action = "partition"
-	Slow       Action = "slow"
-	SlowDisk   Action = "slow_disk"
-	FullDisk   Action = "full_disk"
-	Clock      Action = "clock"
-	BeaconDown Action = "beacon_down"
-	Twin       Action = "twin"
-	Lie        Action = "lie"
-	LateBlock  Action = "late_block"
-	Pin        Action = "pin"
-	NAT        Action = "nat"
-	Fork       Action = "fork"
-	Bait       Action = "bait"
-	Reshuffle  Action = "reshuffle"
-	NoFinality Action = "no_finality"
-	Syncing    Action = "syncing"
-	Optimistic Action = "optimistic"
+	Kill       Action = "kill"        // the operator dies, and starts when the event ends
+	Pause      Action = "pause"       // its processes are stopped
+	Isolate    Action = "isolate"     // it loses its traffic with all peers
+	Partition  Action = "partition"   // the picked operators reach only each other
+	Slow       Action = "slow"        // its traffic with peers is delayed
+	SlowDisk   Action = "slow_disk"   // its fsyncs are delayed
+	FullDisk   Action = "full_disk"   // its writes fail
+	Clock      Action = "clock"       // its wall clock is off
+	BeaconDown Action = "beacon_down" // its beacon and execution nodes hang
+	Twin       Action = "twin"        // a second process runs from a copy of its folder
+	Lie        Action = "lie"         // it runs the adversary
+	LateBlock  Action = "late_block"  // its node imports blocks late
+	Pin        Action = "pin"         // it is confined to cores of its own
+	NAT        Action = "nat"         // it can call, and cannot be called
+	Fork       Action = "fork"        // its node follows another chain
+	Bait       Action = "bait"        // its node offers a slashable duty
+	Reshuffle  Action = "reshuffle"   // the epoch's attesters are drawn again
+	NoFinality Action = "no_finality" // the source stands still
+	Syncing    Action = "syncing"     // its node's head stands still, and the node says so
+	Optimistic Action = "optimistic"  // its node says that it is optimistic
 
+	// Its execution node hangs. That counts as faulty only from a `kill`, `pause` or faulty `clock` of any member of the
+	// committee.
 	ExecutionDown Action = "execution_down"
 )
 
@@ -81,11 +83,11 @@ func (a Action) CountsAs() FaultClass { return actions[a].countsAs }
 
 // What a killed operator finds on its disk when it starts again.
 const (
-	DiskIntact    = "intact"
-	DiskPowerLoss = "power_loss"
-	DiskStale     = "stale"
-	DiskEmpty     = "empty"
-	DiskCorrupt   = "corrupt"
+	DiskIntact    = "intact"     // all that it wrote
+	DiskPowerLoss = "power_loss" // only what it had synced
+	DiskStale     = "stale"      // an earlier copy
+	DiskEmpty     = "empty"      // no slashing store
+	DiskCorrupt   = "corrupt"    // a few changed bytes in each file of `data/`
 )
 
 // OnlyWorker has a kill or a pause spare the operator's keeper.
@@ -93,16 +95,16 @@ const OnlyWorker = "worker"
 
 // The traffic that an isolated operator loses.
 const (
-	DirectionBoth = "both"
-	DirectionIn   = "in"
-	DirectionOut  = "out"
+	DirectionBoth = "both" // the default
+	DirectionIn   = "in"   // it hears nothing
+	DirectionOut  = "out"  // nobody hears it
 )
 
 // The conflicts that a baited beacon node offers.
 const (
-	BaitDouble   = "double"
-	BaitSurround = "surround"
-	BaitProposal = "proposal"
+	BaitDouble   = "double"   // a second attestation for one target
+	BaitSurround = "surround" // a surround vote
+	BaitProposal = "proposal" // a second block for one slot
 )
 
 var (
@@ -111,25 +113,34 @@ var (
 	baits      = []string{BaitDouble, BaitSurround, BaitProposal}
 )
 
-// The lies that the audit's rules name.
+// The values of `how` that are among Lies.
 const (
-	LieEquivocate = "equivocate"
-	LieStall      = "stall"
-	LieWithhold   = "withhold"
-	LieMixed      = "mixed"
+	LieSilent       = "silent"        // it sends nothing
+	LieInvalidValue = "invalid_value" // it proposes, votes for and signs values that no honest member takes
+	LieBadSignature = "bad_signature" // it sends forged votes
+	LieBadPartial   = "bad_partial"   // it votes, and sends wrong partials
+	LieRoundSpam    = "round_spam"    // it sends votes for rounds that have not come
+	LieReplay       = "replay"        // it sends earlier frames again
+	LieFlood        = "flood"         // it sends as much as it can
+	LieGarbage      = "garbage"       // it sends malformed frames
+	LieFalseHistory = "false_history" // it tells a member that catches up of false epoch plans
+	LieEquivocate   = "equivocate"    // it tells different members different values
+	LieStall        = "stall"         // it sends at the last moment
+	LieWithhold     = "withhold"      // it sends to some members only
+	LieMixed        = "mixed"         // it draws a lie for each instance
 )
 
 // The values of `how` that are not among Lies.
 const (
-	LieRepeatPackets = "repeat_packets"
-	LieWrongTarget   = "wrong_target"
-	LieTakeFees      = "take_fees"
+	LieRepeatPackets = "repeat_packets" // as a forwarder, it repeats packets and passes none on
+	LieWrongTarget   = "wrong_target"   // it works for an attestation with another target
+	LieTakeFees      = "take_fees"      // it works for blocks that pay the pool less
 )
 
 // Lies are the values of `how` that the simulation draws from. Their number and order are a part of what each of its seeds means.
 var Lies = []string{
-	"silent", LieEquivocate, "invalid_value", LieStall, LieWithhold, "bad_signature", "bad_partial",
-	"round_spam", "replay", "flood", "garbage", "false_history", LieMixed,
+	LieSilent, LieEquivocate, LieInvalidValue, LieStall, LieWithhold, LieBadSignature, LieBadPartial,
+	LieRoundSpam, LieReplay, LieFlood, LieGarbage, LieFalseHistory, LieMixed,
 }
 
 // Details are the keys that only some actions have. Parse fills in their defaults.
@@ -137,18 +148,20 @@ var Lies = []string{
 // Graceful and Move are off, since a plain kill is a crash in place. Turn them on to test a planned stop
 // (journal/decisions/planned-work.md) or a new address (journal/decisions/relays.md). What they gain was not measured.
 type Details struct {
-	Disk       string  `yaml:"disk,omitempty" json:"disk,omitempty"`
-	StaleSlots float64 `yaml:"stale_slots,omitempty" json:"stale_slots,omitempty"`
-	Graceful   bool    `yaml:"graceful,omitempty" json:"graceful,omitempty"` // a kill by SIGTERM
-	Move       bool    `yaml:"move,omitempty" json:"move,omitempty"`         // back at a new address
-	Only       string  `yaml:"only,omitempty" json:"only,omitempty"`         // OnlyWorker, or empty for every process
-	Direction  string  `yaml:"direction,omitempty" json:"direction,omitempty"`
-	DelayMS    int64   `yaml:"delay_ms,omitempty" json:"delay_ms,omitempty"`
-	OffsetMS   int64   `yaml:"offset_ms,omitempty" json:"offset_ms,omitempty"`
-	How        string  `yaml:"how,omitempty" json:"how,omitempty"`
-	LagMS      int64   `yaml:"lag_ms,omitempty" json:"lag_ms,omitempty"`
-	Cores      int     `yaml:"cores,omitempty" json:"cores,omitempty"`
-	With       string  `yaml:"with,omitempty" json:"with,omitempty"`
+	Disk       string  `yaml:"disk,omitempty" json:"disk,omitempty"`               // what a killed operator finds; `intact` by default
+	StaleSlots float64 `yaml:"stale_slots,omitempty" json:"stale_slots,omitempty"` // the age of a `stale` disk
+	// A kill by SIGTERM and at once a second signal. The fault begins when the process has exited.
+	Graceful bool `yaml:"graceful,omitempty" json:"graceful,omitempty"`
+	Move     bool `yaml:"move,omitempty" json:"move,omitempty"` // back at a new address
+	// `worker` leaves the keeper running. Such a kill takes no `move`, no `graceful`, and no `disk` but `intact`.
+	Only      string `yaml:"only,omitempty" json:"only,omitempty"`
+	Direction string `yaml:"direction,omitempty" json:"direction,omitempty"` // the traffic that is lost
+	DelayMS   int64  `yaml:"delay_ms,omitempty" json:"delay_ms,omitempty"`   // the added delay
+	OffsetMS  int64  `yaml:"offset_ms,omitempty" json:"offset_ms,omitempty"` // how far the clock is ahead
+	How       string `yaml:"how,omitempty" json:"how,omitempty"`             // the lie
+	LagMS     int64  `yaml:"lag_ms,omitempty" json:"lag_ms,omitempty"`       // how much later each block is imported
+	Cores     int    `yaml:"cores,omitempty" json:"cores,omitempty"`         // how many the operator gets
+	With      string `yaml:"with,omitempty" json:"with,omitempty"`           // the bait
 }
 
 // Fault is one event as it touches one operator, from FromMS until just before ToMS.

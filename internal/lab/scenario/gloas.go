@@ -18,24 +18,32 @@ var defaultBidGwei = [2]int64{10_000_000, 200_000_000}
 
 // Gloas holds the keys of the Gloas fork. Every other key here needs GloasEpoch.
 type Gloas struct {
-	GloasEpoch       *int `yaml:"gloas_epoch,omitempty"`       // measured epoch; Fulu holds before it
-	HezeEpoch        *int `yaml:"heze_epoch,omitempty"`        // likewise; no earlier than GloasEpoch
-	IzarEpoch        *int `yaml:"izar_epoch,omitempty"`        // likewise; no earlier than HezeEpoch
-	IzarCapEther     int  `yaml:"izar_cap_eth,omitempty"`      // the pool makes, registers and consolidates its keys during the run
-	PayloadCommittee int  `yaml:"payload_committee,omitempty"` // our seats in each slot, of 512
+	// The measured epoch from which Gloas holds. The deadlines, the wait and the blocks' times then shrink by a quarter.
+	// With no builder, each block of ours is self-built, and `block_kb` and `blobs` size its envelope.
+	GloasEpoch *int `yaml:"gloas_epoch,omitempty"`
+	HezeEpoch  *int `yaml:"heze_epoch,omitempty"` // the same for Heze; no earlier than `gloas_epoch`
+	// The same for Izar; no earlier than `heze_epoch`. All committees must have four members.
+	IzarEpoch *int `yaml:"izar_epoch,omitempty"`
+	// The run types the commands of `pool izar` with this cap from slot 0, and sends what they write. The ceremonies and the
+	// registrations' finality must fit before the fork. It needs `--keys dkg` on one machine, and no real packets. Without
+	// it, a dealer gives each validator a registered key that just lasts the run.
+	IzarCapEther     int `yaml:"izar_cap_eth,omitempty"`
+	PayloadCommittee int `yaml:"payload_committee,omitempty"` // our seats in each slot, of 512
 
 	PayloadMS       *[2]int64 `yaml:"payload_ms,flow,omitempty"`   // from a block to its builder's payload
 	PayloadSpreadMS int64     `yaml:"payload_spread_ms,omitempty"` // the longest that a payload takes to a node
 	WithheldShare   float64   `yaml:"withheld_share,omitempty"`    // of the builders' payloads, which never come
 
-	BidGwei         *[2]int64 `yaml:"bid_gwei,flow,omitempty"`    // see BidRangeGwei
+	// What a slot's payload is worth, drawn evenly on a scale of logarithms. The default is 0.01 to 0.2 ETH.
+	BidGwei         *[2]int64 `yaml:"bid_gwei,flow,omitempty"`
 	BidSpread       float64   `yaml:"bid_spread,omitempty"`       // a bid is lower at a node by up to this share
 	BidRise         float64   `yaml:"bid_rise,omitempty"`         // bids rise by this share in each second
 	UnenforcedShare float64   `yaml:"unenforced_share,omitempty"` // of a bid, which the chain does not enforce
 
-	ListedBuilders int   `yaml:"listed_builders,omitempty"` // see BuildersListed
-	MinBidGwei     int64 `yaml:"min_bid_gwei,omitempty"`    // in the pool's policy
-	BlockDelayMS   int64 `yaml:"block_delay_ms,omitempty"`  // likewise
+	// The pool's policy names only so many of them. The others' bids come only by gossip.
+	ListedBuilders int   `yaml:"listed_builders,omitempty"`
+	MinBidGwei     int64 `yaml:"min_bid_gwei,omitempty"`   // the least bid of the pool's policy
+	BlockDelayMS   int64 `yaml:"block_delay_ms,omitempty"` // the block delay of the pool's policy
 }
 
 func (g *Gloas) gloasFields() fields {

@@ -17,62 +17,78 @@ const blobKB = 128
 // OwnBlocks to judge votes and blocks as mainnet would (journal/decisions/third-edition.md). Turn on SpareDKGs, which
 // has no journal entry, if liars are to keep their seats until duties begin. What they gain was not measured.
 type Scenario struct {
-	Name           string          `yaml:"name"`
-	Seed           uint64          `yaml:"seed"`
-	Validators     int             `yaml:"validators"`
-	Operators      int             `yaml:"operators"`            // ids 1..Operators
-	CommitteeSizes map[int]float64 `yaml:"committee_sizes,flow"` // size: weight
-	OperatorSkew   float64         `yaml:"operator_skew"`
-	OperatorSets   int             `yaml:"committees"` // 0: one for each validator
-	CommitteeSkew  float64         `yaml:"committee_skew"`
-	Slots          int             `yaml:"slots"`
-	SlotMS         int64           `yaml:"slot_ms"`
-	SlotsPerEpoch  int             `yaml:"slots_per_epoch"`
-	DeadlineMS     int64           `yaml:"deadline_ms,omitempty"` // of attestations
-	EthereumTimes  bool            `yaml:"ethereum_times"`        // see UseEthereumTimes
-	BlockMS        [2]int64        `yaml:"block_ms,flow"`         // earliest and latest
-	FirstBlockMS   *[2]int64       `yaml:"first_block_ms,flow"`   // in an epoch's first slot; nil: BlockMS
-	ImportSpreadMS int64           `yaml:"import_spread_ms"`      // the longest that a node takes to import a block
-	EmptyShare     float64         `yaml:"empty_share"`           // of the others' blocks, which never come
-	ProposalShare  float64         `yaml:"proposal_share"`
-	BlockKB        int             `yaml:"block_kb"`
-	BuildMS        int64           `yaml:"build_ms"`                   // how long a beacon node takes to answer a request for a block
-	OwnBlocks      bool            `yaml:"own_blocks"`                 // where we owe a proposal, no other block comes
-	Dialects       []string        `yaml:"dialects,flow"`              // see Dialect
-	SpareDKGs      bool            `yaml:"spare_ceremonies,omitempty"` // Byzantine operators lie in duties only, and not in DKGs
-	Joiners        int             `yaml:"joiners,omitempty"`          // the last operators, which the pool has yet to admit
-	TPMShare       float64         `yaml:"tpm_share,omitempty"`        // of the operators, which have a TPM
-	Network        Network         `yaml:"network"`
-	Extras         `yaml:",inline"`
-	Events         []Event `yaml:"events"`
+	Name           string          `yaml:"name"`                  // names the run in its report
+	Seed           uint64          `yaml:"seed"`                  // gives the committees and every draw
+	Validators     int             `yaml:"validators"`            // how many the pool has
+	Operators      int             `yaml:"operators"`             // how many there are, with ids from 1
+	CommitteeSizes map[int]float64 `yaml:"committee_sizes,flow"`  // the weight with which each size is drawn
+	OperatorSkew   float64         `yaml:"operator_skew"`         // operator i gets seats with the weight i^-skew
+	OperatorSets   int             `yaml:"committees"`            // how many to draw; 0: one for each validator
+	CommitteeSkew  float64         `yaml:"committee_skew"`        // committee i gets validators with the weight i^-skew
+	Slots          int             `yaml:"slots"`                 // how many are measured
+	SlotMS         int64           `yaml:"slot_ms"`               // the length of a slot
+	SlotsPerEpoch  int             `yaml:"slots_per_epoch"`       // the length of an epoch
+	DeadlineMS     int64           `yaml:"deadline_ms,omitempty"` // when attestations and proposals are due
+	// The wait ends, and a proposal is due, at a third of the slot. Attestations are due at two thirds. Operators get no
+	// `deadline` and no `attestation_wait`, and so take both from the chain. Without this key, the wait ends at half of
+	// `deadline_ms`.
+	EthereumTimes bool `yaml:"ethereum_times"`
+	// Another's block comes at a moment drawn from this range: by the wait's end, or with `ethereum_times` by half the slot.
+	BlockMS      [2]int64  `yaml:"block_ms,flow"`
+	FirstBlockMS *[2]int64 `yaml:"first_block_ms,flow"` // the same for an epoch's first slot, if given
+	// Each node imports each block later than it comes, by its own even draw from 0 to this.
+	ImportSpreadMS int64 `yaml:"import_spread_ms"`
+	// This share of the others' blocks never comes. Their number is that share, rounded up or down, and their slots are
+	// drawn.
+	EmptyShare    float64 `yaml:"empty_share"`
+	ProposalShare float64 `yaml:"proposal_share"` // of the slots, in which a validator of ours proposes
+	BlockKB       int     `yaml:"block_kb"`       // the size of a block, without its blobs
+	// A node builds on the head that it has when it is asked for a block, and answers this much later.
+	BuildMS int64 `yaml:"build_ms"`
+	// Where we owe a proposal, no other block comes. The first valid block by the deadline becomes the head, whatever its
+	// parent; otherwise the slot stays empty. If an epoch's first slot is empty, the target is the latest block before it.
+	OwnBlocks bool     `yaml:"own_blocks"`
+	Dialects  []string `yaml:"dialects,flow"`              // operator i's node speaks entry i modulo the length
+	SpareDKGs bool     `yaml:"spare_ceremonies,omitempty"` // Byzantine operators lie in duties only, and not in DKGs
+	// So many of the last operators run from the start, but the pool has not admitted them. The pool then chooses the
+	// committees, with each operator's region and one of 12 providers as labels. It needs `--keys dkg`.
+	Joiners int `yaml:"joiners,omitempty"`
+	// This share of the operators has a TPM, drawn among those that never move. Each is a process of swtpm, whose CPU is not
+	// counted. A file stands in for it in virtual time, or where swtpm is not installed.
+	TPMShare float64 `yaml:"tpm_share,omitempty"`
+	Network  Network `yaml:"network"` // the conditions between operators
+	Extras   `yaml:",inline"`
+	Events   []Event `yaml:"events"` // the faults
 }
 
 // Network gives the conditions between operators.
 type Network struct {
-	RTTMS    [][]float64 `yaml:"rtt_ms,flow"` // between regions
-	JitterMS float64     `yaml:"jitter_ms"`   // random extra on each one-way trip
+	// Round trips between regions, as a matrix. Operator i is in region i modulo their number.
+	RTTMS    [][]float64 `yaml:"rtt_ms,flow"`
+	JitterMS float64     `yaml:"jitter_ms"` // random extra on each one-way trip
 
-	LossPercent float64 `yaml:"loss_percent"` // see LossShare
+	LossPercent float64 `yaml:"loss_percent"` // of the packets between regions; with one region, of all
 	UplinkMbit  float64 `yaml:"uplink_mbit"`  // what one operator can send to all the others together; 0: no limit
 }
 
 // Event is something that happens to some operators, or to the chain. Its times are in slots.
 type Event struct {
-	At      float64  `yaml:"at"`
-	For     *float64 `yaml:"for,omitempty"`   // nil: to the end
-	Every   *float64 `yaml:"every,omitempty"` // nil: once
-	Who     *Who     `yaml:"who,omitempty,flow"`
-	Do      Action   `yaml:"do"`
+	At      float64  `yaml:"at"`                 // when it begins
+	For     *float64 `yaml:"for,omitempty"`      // how long it lasts; absent: to the end
+	Every   *float64 `yaml:"every,omitempty"`    // how often it repeats; absent: once
+	Who     *Who     `yaml:"who,omitempty,flow"` // absent for an event of the whole chain
+	Do      Action   `yaml:"do"`                 // the action
 	Details `yaml:",inline"`
 }
 
-// Who picks operators. Exactly one field is set.
+// Who picks operators, by exactly one key. It may also be the word `all`, or `tolerated`: as many as leave each
+// committee with at most f members that are picked or Byzantine.
 type Who struct {
-	IDs       []uint32 `yaml:"ids,omitempty"`
-	Count     *int     `yaml:"count,omitempty"`
-	Share     *float64 `yaml:"share,omitempty"`
-	Busiest   *int     `yaml:"busiest,omitempty"`
-	Region    *int     `yaml:"region,omitempty"`
+	IDs       []uint32 `yaml:"ids,omitempty"`     // these operators
+	Count     *int     `yaml:"count,omitempty"`   // so many, drawn
+	Share     *float64 `yaml:"share,omitempty"`   // this share of them, drawn
+	Busiest   *int     `yaml:"busiest,omitempty"` // so many with the most seats
+	Region    *int     `yaml:"region,omitempty"`  // those of one region
 	All       bool     `yaml:"-"`
 	Tolerated bool     `yaml:"-"`
 }

@@ -1,6 +1,3 @@
-// Package sim runs whole committees of production operators (driver, engine, recovery, QBFT, signer, guard, store and
-// tracker, with real BLS) on clocks, a network, disks and beacon nodes that are all drawn from one seed, and holds what they do
-// against the promises. One seed always gives one history, so a failure can be replayed and traced.
 package sim
 
 import (

@@ -31,8 +31,8 @@ type registerFile struct {
 	Pool        manifest.Digest `codec:"1,pool_id"`     // the pool
 	Until       duty.Epoch      `codec:"2,until_epoch"` // all that were active before it are listed
 	Validators  []registered    `codec:"3,validators"`  // by position
-	Undeposited []int           `codec:"4,undeposited"`
-	Unnamed     []int           `codec:"5,unnamed"`
+	Undeposited []int           `codec:"4,undeposited"` // the positions that, since Izar, are known never to get an index
+	Unnamed     []int           `codec:"5,unnamed"`     // those that Izar's chain may list under a key that nobody shows
 }
 
 type registered struct {

@@ -23,9 +23,9 @@ type unlisted map[int]duty.Epoch
 
 // unlistedRun is how a sheet stores them. Validators are made in batches, so there are few runs.
 type unlistedRun struct {
-	Position int        `codec:"1,first_position"`
-	Count    int        `codec:"2,count"`
-	Epoch    duty.Epoch `codec:"3,last_epoch"`
+	Position int        `codec:"1,first_position"` // of a validator, in the pool's log
+	Count    int        `codec:"2,count"`          // how many positions in a row
+	Epoch    duty.Epoch `codec:"3,last_epoch"`     // in which they were taken to be idle
 }
 
 func (r unlistedRun) end() int { return min(r.Position+r.Count, mostPositions) }

@@ -24,26 +24,39 @@ type Fate string
 
 // The fates. Under the first four, nothing is left to do.
 const (
-	Crosses      Fate = "crosses"
-	Consolidated Fate = "consolidated"
-	MovesOut     Fate = "moves_out"
-	Leaving      Fate = "leaving"
+	Crosses      Fate = "crosses"      // it goes on under its leanXMSS key
+	Consolidated Fate = "consolidated" // its stake goes to a target, as planned
+	// It goes into a validator outside the pool that has the same address.
+	MovesOut Fate = "moves_out"
+	Leaving  Fate = "leaving" // it is exiting
 
-	NotFinal       Fate = "not_final"
-	Unregistered   Fate = "unregistered"
-	NoAddress      Fate = "no_address"
-	WrongKey       Fate = "wrong_key"
-	UnknownKey     Fate = "unknown_key"
-	KeySpent       Fate = "key_spent"
-	KeyLost        Fate = "key_lost"
-	KeyUnseen      Fate = "key_unseen"
-	WrongVRFRoot   Fate = "wrong_vrf_root"
-	WrongCap       Fate = "wrong_cap"
-	GivenAway      Fate = "given_away"
-	TargetUnfit    Fate = "target_unfit"
+	NotFinal     Fate = "not_final"    // exited, unless its registration becomes final: wait
+	Unregistered Fate = "unregistered" // exited: run `pool izar plan`, `create` and `register`
+	// Exited, and its stake is locked for good: change its credentials from type 0x00, with its deposit's withdrawal key.
+	NoAddress Fate = "no_address"
+	// Registered with a key that the members lack: run `register`, and find out who sent that request.
+	WrongKey Fate = "wrong_key"
+	// This folder has no certificate of the registered key, so `register` leaves it and its sources alone. If the members
+	// have that key, `pool izar create 0xKEY` fetches the certificate.
+	UnknownKey Fate = "unknown_key"
+	// Its leaves end before the fork: run `plan`, `create` and `register`, which make it a source.
+	KeySpent Fate = "key_spent"
+	// Two members answer without its key, so nobody can sign for its stake: have them restore newer vaults, or run `plan`,
+	// `create` and `register`, which make it a source.
+	KeyLost      Fate = "key_lost"
+	KeyUnseen    Fate = "key_unseen"     // fewer than three members show its key: see that they run
+	WrongVRFRoot Fate = "wrong_vrf_root" // it could make no valid block: run `register`
+	WrongCap     Fate = "wrong_cap"      // it would take less stake: run `register`
+	// Its stake goes to another withdrawal address: run `register`, and find out who sent that request.
+	GivenAway Fate = "given_away"
+	// Exited, since its target does not cross: run `plan`, `create` and `register`.
+	TargetUnfit Fate = "target_unfit"
+	// Its stake goes under a key that the members cannot sign with: run `register`, and find out who sent that request.
 	TargetUnsigned Fate = "target_key"
-	NoRoom         Fate = "no_room"
-	Inactive       Fate = "inactive"
+	// Exited, since its target is full: run `plan`, `create` and `register`.
+	NoRoom Fate = "no_room"
+	// Exited, since a source must be active by the fork: give it a key of its own, by `pool izar create 0xKEY`.
+	Inactive Fate = "inactive"
 )
 
 // FateMeaning says what a fate means for a validator, as a phrase that follows its name or a count.
