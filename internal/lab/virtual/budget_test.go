@@ -55,6 +55,8 @@ func TestTheBudgetOfAnIdleOperator(t *testing.T) {
 
 func TestTheBudgetOfADuty(t *testing.T) {
 	const validators = 128 // each attests once in the epoch
+	// How many frames share a datagram depends on how many threads run at once, so every machine counts with two.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	var m meter
 	scenario := fmt.Sprintf("{validators: %d, operators: 8, proposal_share: 0, slots: 65}", validators)
 	virtual.Run(t, virtual.Options{Scenario: scenario, Before: m.attach}, func(n *virtual.Network) {
