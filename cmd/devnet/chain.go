@@ -122,7 +122,7 @@ func nextOverview(ctx context.Context, client *chain.Client) (chain.Overview, er
 
 func deposit(ctx context.Context, client *chain.Client, fileOrKey string) ([]duty.ValidatorIndex, error) {
 	var key tbls.PublicKey
-	if key.UnmarshalText([]byte(fileOrKey)) == nil {
+	if key.UnmarshalText([]byte("0x"+strings.TrimPrefix(fileOrKey, "0x"))) == nil { // a keystore has its key with no 0x
 		return client.Add(ctx, []tbls.PublicKey{key})
 	}
 	text, err := typed.ReadFile(fileOrKey)

@@ -67,7 +67,7 @@ func TestAChainByItself(t *testing.T) {
 	}{
 		{"elsewhere " + key, exitCouldNotRun, ""},
 		{"deposit main_test.go", exitCouldNotRun, ""},
-		{"deposit --wait " + key, exitHeld, "Validator 0"},
+		{"deposit --wait " + strings.TrimPrefix(key, "0x"), exitHeld, "Validator 0"}, // as a keystore has it
 		{"elsewhere " + key, exitHeld, ""},
 		{"validators", exitHeld, "live elsewhere"},
 		{"validators --json --wait 1ms", exitBroken, "active_ongoing"},

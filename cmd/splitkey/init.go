@@ -157,7 +157,7 @@ func (o *options) makeOperator(
 	if record.TPMIndex != 0 {
 		cli.Say(cmd, "It is bound to this machine's TPM, at index %#x. Never clear that TPM.", record.TPMIndex)
 	}
-	cli.Say(cmd, "Back up %s, and keep its password apart: nobody can recover it.", o.path(sharedb.File))
+	cli.Say(cmd, "Back up %s with `splitkey backup`, and keep its password apart: nobody can recover it.", o.path(sharedb.File))
 	return record, nil
 }
 

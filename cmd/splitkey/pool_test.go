@@ -116,6 +116,7 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 		{"d --guardian q/pool.vault --guardian-password-file second", `of kind "pool"`},
 		{"d --guardian q.guardian" + guardian, "for each --guardian"},
 		{"x" + guardian, `no operator "x"`},
+		{"D" + guardian, `did you mean "d"?`},
 	})
 	s.ok(replace+" d"+guardian, "no seat left.\nd gets no new seats")
 	s.fails("pool plan --dir p --validators 1 --size 7", "the 4 operators with room")
@@ -130,6 +131,7 @@ func TestAPoolsMistakesLoseNothing(t *testing.T) {
 	})
 	s.fails("pool broadcast --dir p p/definition.json", "no list of exits")
 	s.fails("pool import --dir p password", "history")
+	s.ok("init --dir z --name z --capacity 1 --address 127.0.0.1:1 --beacon "+s.beacon, "with `splitkey backup`")
 	s.fails("pool import --dir p password --no-history --keystore-password-file second", "no EIP-2335 keystore")
 	s.fails("pool vouch --dir p"+guardian, "SLASHED")
 	s.fails("pool migrate --dir p"+guardian, "nothing to migrate")

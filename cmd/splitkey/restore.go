@@ -73,7 +73,8 @@ func (o *options) reportRestored(cmd *cobra.Command, restored operator.Restored)
 	}
 	cli.Return(cmd, result)
 	if restored.Unchanged {
-		cli.Say(cmd, "%s has %s already, with all shares of this backup that are still of use. Nothing was changed.", o.dir, result.Name)
+		cli.Say(cmd, "The folder %s has the operator %s already, with all shares of this backup that are still of use. "+
+			"Nothing was changed.", o.dir, result.Name)
 		return nil
 	}
 	cli.Say(cmd, "Restored %s, with the shares of %s, to %s.", result.Name, cli.Counted(result.Validators, "validator"), o.dir)

@@ -91,5 +91,5 @@ func TestARestoreReplacesNoVaultAndJoinsNoStore(t *testing.T) {
 	if s.read("old/keys.vault")+s.read("b/keys.vault") != before {
 		t.Error("a vault was replaced")
 	}
-	s.ok("restore early --dir a", "Nothing was changed")
+	s.ok("restore early --dir a", "has the operator a already, with all shares of this backup that are still of use. Nothing was changed")
 }

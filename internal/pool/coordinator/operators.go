@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -51,6 +52,11 @@ func (p *Pool) operatorAmong(records []manifest.OperatorRecord, name string) (ma
 			fmt.Errorf("the admission of %s still waits: after the pool's delay, run `splitkey pool resume`", name)
 	}
 	if at < 0 {
+		for _, r := range records {
+			if strings.EqualFold(r.Name, name) {
+				return manifest.OperatorRecord{}, fmt.Errorf("the pool has no operator %q; did you mean %q?", name, r.Name)
+			}
+		}
 		return manifest.OperatorRecord{},
 			fmt.Errorf("the pool has no operator %q; `splitkey pool add` admits one, after the pool's delay", name)
 	}

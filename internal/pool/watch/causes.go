@@ -143,7 +143,7 @@ var (
 	})
 	checking = define(kind{
 		cause: "doppelganger_check", severity: Note, effect: blocking, title: "Imported keys are being checked",
-		text: "is still running the doppelganger check", fix: "Wait: the check takes a few epochs.",
+		text: "is still running the doppelganger check", fix: "Wait: the check takes a few epochs, once the validator is active.",
 	})
 	checkHeld = define(kind{
 		cause: "doppelganger_check_held", severity: Warning, effect: blocking, title: "Imported keys need another import",
