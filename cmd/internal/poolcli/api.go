@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/pool/api"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
@@ -36,7 +37,8 @@ func (o *poolOptions) openJobs(cmd *cobra.Command) (j jobs, _ error) {
 		return j, err
 	}
 	j.worker = api.Worker{
-		Open: func(ctx context.Context) (*coordinator.Pool, error) { return o.openForReplacer(ctx, hot, node) },
+		Turns: wait.NewTurns(),
+		Open:  func(ctx context.Context) (*coordinator.Pool, error) { return o.openForReplacer(ctx, hot, node) },
 		Send: func(ctx context.Context, exits []deposits.Exit) error {
 			return broadcast(ctx, cmd, node, exits, new(exitsResult))
 		},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -24,7 +25,7 @@ func mendFlag(cmd *cobra.Command) *bool {
 }
 
 // withMender runs an auto-replacer for as long as serve runs. It asks for the password first, and fails if that is wrong.
-func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*autoreplace.Replacer) error) (err error) {
+func (o *poolOptions) withMender(cmd *cobra.Command, turns wait.Turns, serve func(*autoreplace.Replacer) error) (err error) {
 	hot, err := o.access(cmd)
 	if err != nil {
 		return err
@@ -34,8 +35,9 @@ func (o *poolOptions) withMender(cmd *cobra.Command, serve func(*autoreplace.Rep
 		return err
 	}
 	m := &autoreplace.Replacer{
-		Open: func(ctx context.Context) (*coordinator.Pool, error) { return o.openForReplacer(ctx, hot, node) },
-		Say:  func(line string) { cli.Say(cmd, "%s", cli.Printable(line)) },
+		Open:  func(ctx context.Context) (*coordinator.Pool, error) { return o.openForReplacer(ctx, hot, node) },
+		Turns: turns,
+		Say:   func(line string) { cli.Say(cmd, "%s", cli.Printable(line)) },
 	}
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()

@@ -70,7 +70,7 @@ func serveCommand(o *poolOptions) *cobra.Command {
 			defer func() { err = errors.Join(err, s.jobs.queue.Close()) }()
 		}
 		if *mend {
-			return o.withMender(cmd, serve)
+			return o.withMender(cmd, s.jobs.worker.Turns, serve)
 		}
 		return serve(nil)
 	}

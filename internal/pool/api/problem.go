@@ -39,7 +39,7 @@ const (
 	Unavailable  Code = "unavailable"  // the service has no current reading of the pool's log
 
 	NotDelegated     Code = "not_delegated"     // the folder has no delegation that allows the job: ask the guardian
-	OrderedElsewhere Code = "ordered_elsewhere" // the log has the job's validators, and the folder does not know them
+	OrderedElsewhere Code = "ordered_elsewhere" // the log has the job's validators, and the folder does not know them, or has ordered them on other terms
 	Failed           Code = "failed"            // anything else: remove the cause, and repeat the request
 )
 

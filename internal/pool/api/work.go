@@ -21,10 +21,18 @@ import (
 type Worker struct {
 	Open func(context.Context) (*coordinator.Pool, error) // with the hot key, and no guardian key
 	Send func(context.Context, []deposits.Exit) error
+	// Turns is shared with an auto-replacer, which would otherwise wait for the whole queue. It may be nil.
+	Turns wait.Turns
 }
 
 // Do is a Work.
 func (w Worker) Do(ctx context.Context, order Order, progress func(string)) (_ any, _ []tbls.PublicKey, err error) {
+	progress("waiting for the auto-replacer")
+	if err := w.Turns.Take(ctx); err != nil {
+		return nil, nil, err
+	}
+	defer w.Turns.End()
+	progress("opening the pool's folder")
 	p, err := w.Open(ctx)
 	for ; errors.Is(err, disk.ErrLocked); p, err = w.Open(ctx) {
 		progress("waiting for a command that holds the pool's folder")

@@ -43,6 +43,8 @@ type Replacer struct {
 	Reader *coordinator.Pool
 	// Open unlocks the pool with its hot key. The auto-replacer closes it again.
 	Open func(context.Context) (*coordinator.Pool, error)
+	// Turns is shared with the process's other users of the folder, since the folder's lock keeps no queue. It may be nil.
+	Turns wait.Turns
 	// Say is told each piece of news once.
 	Say func(line string)
 
@@ -96,19 +98,26 @@ func (m *Replacer) show(activity ...string) {
 	}
 }
 
-func (m *Replacer) round(ctx context.Context) error {
+func (m *Replacer) assess(ctx context.Context) (Report, error) {
 	look, err := m.Reader.Look(ctx)
 	if err = cmp.Or(err, m.Reader.CheckCurrent()); err != nil {
-		return err
+		return Report{}, err
 	}
 	report, err := Assess(look)
 	if err != nil {
-		return err
+		return Report{}, err
 	}
 	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.report = report
-	m.mu.Unlock()
+	return report, nil
+}
 
+func (m *Replacer) round(ctx context.Context) error {
+	report, err := m.assess(ctx)
+	if err != nil {
+		return err
+	}
 	state := m.Reader.State()
 	hasWork := len(report.due()) > 0 || report.hasStaleMove(state)
 	if hasWork || !m.hasWorked {
@@ -128,6 +137,19 @@ func (m *Replacer) round(ctx context.Context) error {
 }
 
 func (m *Replacer) work(ctx context.Context, calledFor Report) (err error) {
+	asked := time.Now()
+	if len(m.Turns) > 0 {
+		m.show("The auto-replacer waits for the end of a job.")
+	}
+	if err := m.Turns.Take(ctx); err != nil {
+		return err
+	}
+	defer m.Turns.End()
+	if time.Since(asked) > shortestRest { // a leaver may have come back, or an outage have begun
+		if calledFor, err = m.assess(ctx); err != nil {
+			return err
+		}
+	}
 	pool, err := m.Open(ctx)
 	if err != nil {
 		return err

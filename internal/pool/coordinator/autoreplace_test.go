@@ -11,12 +11,14 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/pool/api"
 	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -42,9 +44,8 @@ func (w *world) setRule(spares ...id) {
 	w.ok(w.pool.SetRule(w.Context(), mandate.AutoReplacePolicy{Spares: spares, After: rulesTime, Pause: rulesPause}))
 }
 
-// runReplacer runs an auto-replacer, with no guardian, for some epochs. It returns all that the auto-replacer has said.
-func (w *world) runReplacer(epochs time.Duration) string {
-	open := func(ctx context.Context, access folder.Access) (*coordinator.Pool, error) {
+func (w *world) openService(access folder.Access) func(context.Context) (*coordinator.Pool, error) {
+	return func(ctx context.Context) (*coordinator.Pool, error) {
 		p, err := coordinator.OpenWith(ctx, w.path("service"), access)
 		if err == nil {
 			p.Beacon, p.Execution, p.Dial = w, w.ledger.Connect(w.Context(), poolsNode), w.dial
@@ -52,13 +53,18 @@ func (w *world) runReplacer(epochs time.Duration) string {
 		}
 		return p, err
 	}
+}
+
+// runReplacer runs an auto-replacer, with no guardian, for some epochs. It returns all that the auto-replacer has said.
+func (w *world) runReplacer(epochs time.Duration) string { return w.runReplacerIn(nil, epochs) }
+
+func (w *world) runReplacerIn(turns wait.Turns, epochs time.Duration) string {
 	var said []string
 	m := &autoreplace.Replacer{
-		Reader: must(open(w.Context(), folder.Access{ReadOnly: true})),
-		Open: func(ctx context.Context) (*coordinator.Pool, error) {
-			return open(ctx, folder.Access{Password: password, Cost: vault.Light})
-		},
-		Say: func(line string) { said = append(said, line) },
+		Reader: must(w.openService(folder.Access{ReadOnly: true})(w.Context())),
+		Open:   w.openService(folder.Access{Password: password, Cost: vault.Light}),
+		Turns:  turns,
+		Say:    func(line string) { said = append(said, line) },
 	}
 	ctx, cancel := context.WithTimeout(w.Context(), epochs*epochLength)
 	defer cancel()
@@ -115,6 +121,35 @@ func TestAMenderReplacesTheDeadAfterTheRulesTime(t *testing.T) {
 		w.says(said, "The auto-replacer has replaced op8 in 1 committees")
 		w.says(said, "run `splitkey pool replace op8`")
 		w.isWith(5, 6, 7, 9)
+	})
+}
+
+func TestAQueueOfJobsDoesNotStarveTheAutoReplacer(t *testing.T) {
+	inWorld(t, 10, func(w *world) {
+		w.create(lastFour)
+		w.setRule(9)
+		terms := delegation(100, 0)
+		terms.Operators = four
+		w.copyFolder("service", folder.KeyFile, folder.StoreFile, folder.DelegatedKeyFile(w.delegate(terms)))
+		worker := api.Worker{Open: w.openService(folder.Access{Password: password, Cost: vault.Light}), Turns: wait.NewTurns()}
+		ctx, stop := context.WithCancel(w.Context())
+		var jobs sync.WaitGroup
+		jobs.Go(func() {
+			for ctx.Err() == nil {
+				order := api.Order{Name: time.Now().String(), Create: &api.CreateRequest{Count: 1}}
+				if err := lastError(worker.Do(ctx, order, func(string) {})); err != nil && ctx.Err() == nil {
+					w.Error(err)
+					return
+				}
+			}
+		})
+		w.nodes[8].kill()
+		w.pass(1)
+		said := w.runReplacerIn(worker.Turns, 4*poolstate.Lead)
+		stop()
+		jobs.Wait()
+		w.says(said, "The auto-replacer is replacing op8")
+		w.equal("members", w.theValidator().Members(), []id{5, 6, 7, 9})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -248,5 +249,50 @@ func TestTheAPIsWorkerWaitsForTheFolderAndExitsOnlyWhatIsNamed(t *testing.T) {
 		w.refused("only 2 exits", errorOf(do(api.Order{Exit: &api.ExitRequest{PublicKeys: keys[2:], Send: true}})))
 		w.refused("no validator of this pool", errorOf(do(api.Order{Exit: &api.ExitRequest{PublicKeys: []tbls.PublicKey{{1}}}})))
 		w.equal("sent in all", len(sent), 1)
+	})
+}
+
+// The queue refuses a name with another body, but only while it has the first job's file.
+func TestARequestsNameGivesNoDepositsToOtherTerms(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.delegate(delegation(10, 0))
+		first := w.createOnce("a", 2)
+		for name, change := range map[string]func(*coordinator.Request){
+			"fewer":       func(r *coordinator.Request) { r.Count = 1 },
+			"more":        func(r *coordinator.Request) { r.Count = 3 },
+			"size":        func(r *coordinator.Request) { r.Size = 7 },
+			"address":     func(r *coordinator.Request) { r.Withdrawal = duty.Address{9} },
+			"compounding": func(r *coordinator.Request) { r.Compounding = true },
+			"amount":      func(r *coordinator.Request) { r.Gwei = deposit.GweiPerEther },
+			"graffiti":    func(r *coordinator.Request) { r.Graffiti = "other" },
+			"customer":    func(r *coordinator.Request) { r.Customer = "other" },
+		} {
+			other := coordinator.Request{Name: "a", Count: 2}
+			change(&other)
+			if made, _, err := w.pool.CreateOnce(w.Context(), other); !errors.Is(err, coordinator.ErrOrderedElsewhere) {
+				w.Errorf("%s: got %d deposits, and the error %v", name, len(made), err)
+			}
+		}
+		w.equal("the true repeat", w.createOnce("a", 2), first)
+	})
+}
+
+// One ether of the thief's own puts its key on the chain.
+func TestATopUpOfAllFundsNoKeyOfADelegatedKeysThief(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		thief := w.stealFolder(w.delegate(delegation(10, 0)))
+		ours := w.createOnce("ours", 1)[0]
+		w.reopen()
+		states := map[tbls.PublicKey]beacon.ValidatorState{ours.PublicKey: {Status: "pending_initialized", Credentials: ours.Credentials}}
+		w.pool.Beacon = listedStates{w, states}
+		topUp := func(ether uint64, keys ...tbls.PublicKey) error {
+			return lastError(w.pool.TopUp(w.Context(), keys, ether*deposit.GweiPerEther))
+		}
+		w.ok(topUp(1))
+		stolen, o, err := thief.CreateOnce(w.Context(), coordinator.Request{Name: "stolen", Count: 1})
+		w.done(o, err)
+		states[stolen[0].PublicKey] = states[ours.PublicKey]
+		w.refused("may be a thief's", topUp(2))
+		w.ok(topUp(3, ours.PublicKey, stolen[0].PublicKey))
 	})
 }

@@ -67,6 +67,21 @@ func (c *command) checkPlanIsOurs() error {
 	return nil
 }
 
+// checkFundedHere fails if a delegated key has ordered one of some validators, and this folder has not written its first
+// deposit. A thief can put its own key on the chain for one ether.
+func (c *command) checkFundedHere(validators []*validator) error {
+	for _, v := range filter(validators, (*validator).ByDelegate) {
+		if err := c.openLedger(); err != nil {
+			return err
+		}
+		if !c.ledger.MayBeWritten(v.PublicKey) {
+			return fmt.Errorf("a delegated key has ordered validator %v, and this folder has not written its first deposit. "+
+				"It may be a thief's, so name the validators that you mean; no deposit was written", v.PublicKey)
+		}
+	}
+	return nil
+}
+
 // abandonedKeys returns the ids of those of some validators that a revoked key has created, and of whose deposit neither
 // this folder nor a member knows.
 func (c *command) abandonedKeys(validators []*validator) (abandoned []manifest.Digest, _ error) {
@@ -122,6 +137,13 @@ type Request struct {
 	planner.ValidatorOptions
 }
 
+// text has all that a request asks for. The notes of orders cover it, so that a name that is used again with other terms
+// gets none of the first request's deposits. Those notes are stored, so the layout must stay.
+func (r Request) text() string {
+	return fmt.Sprintf("%q %d %d %t %d %x %x %q",
+		r.Name, r.Count, r.Size, r.Compounding, r.Gwei, r.Withdrawal[:], codec.Marshal(r.OwnPolicy), r.Customer)
+}
+
 func (r Request) validatorIDs(pool manifest.Digest) (ids []manifest.Digest) {
 	for i := range r.Count {
 		ids = append(ids, sha256.Sum256(fmt.Appendf(nil, "splitkey request\x00%x %d %s", pool[:], i, r.Name)))
@@ -130,14 +152,14 @@ func (r Request) validatorIDs(pool manifest.Digest) (ids []manifest.Digest) {
 }
 
 // ErrOrderedElsewhere says that the log has a request's validators, and the folder's store does not know the request.
-var ErrOrderedElsewhere = errors.New("the log has this request's validators, but this folder has not ordered them, " +
-	"or has lost its store. Their deposits may have been handed out before, so none is written")
+var ErrOrderedElsewhere = errors.New("the log has this request's validators, but this folder has not ordered them " +
+	"on these terms, or has lost its store. Their deposits may have been handed out before, so none is written")
 
 // CreateOnce has the folder's delegated key order a request's validators, makes them, and returns all of their deposits.
 // Any repeat goes on where the last call stopped, and returns the same deposits. It touches no plan and no other request.
 // The outcome is nil if it came to no dealing.
 func (p *Pool) CreateOnce(ctx context.Context, r Request) ([]deposit.Data, *report.Outcome, error) {
-	c, err := p.With(Options{request: r.Name}).beginUnattended(ctx)
+	c, err := p.With(Options{request: r.text()}).beginUnattended(ctx)
 	if err == nil {
 		err = cmp.Or(c.findFunded(), p.checkTakesDeposits(ctx), c.openLedger())
 	}

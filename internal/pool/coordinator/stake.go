@@ -241,9 +241,13 @@ func (c *command) chooseTopUps(keys []tbls.PublicKey, gwei uint64) (*deposits.To
 	if err != nil {
 		return nil, err
 	}
-	surveyed, err := c.surveyed(filter(validators, func(v *validator) bool {
-		return len(keys) > 0 || !onChain[v.PublicKey].Status.Leaving()
-	}))
+	if len(keys) == 0 {
+		validators = filter(validators, func(v *validator) bool { return !onChain[v.PublicKey].Status.Leaving() })
+		if err := c.checkFundedHere(validators); err != nil {
+			return nil, err
+		}
+	}
+	surveyed, err := c.surveyed(validators)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -155,5 +156,33 @@ func TestTheHistoryOutlivesARestartAndIsNeverOverwrittenByMistake(t *testing.T) 
 	}
 	if all := history.Last(2 * KeptEpochs); len(all) != KeptEpochs || all[0].Votes.Owed != 5 {
 		t.Errorf("%d epochs, from %+v", len(all), all[0])
+	}
+}
+
+func TestAKeyThatIsStillBeingMadeRaisesNoAlarm(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(Facts)
+		alarms bool
+	}{
+		"it awaits finality":     {func(Facts) {}, false},
+		"it is not looked up":    {func(f Facts) { clear(f.Registry.Accounts) }, false},
+		"its deposit is written": {func(f Facts) { f.Roster.Validators[0].AwaitsDeposit = false }, true},
+		"its deposit is queued":  {func(f Facts) { f.Registry.Deposits.Waiting = map[tbls.PublicKey]bool{{}: true} }, true},
+		"the chain has it":       {func(f Facts) { f.Registry.Accounts[tbls.PublicKey{}] = new(Account) }, true},
+		"the chain is unread":    {func(f Facts) { f.Registry.Problem = "no answer" }, true},
+		"the queue is unread":    {func(f Facts) { f.Registry.Deposits.Problem = "no answer" }, true},
+	} {
+		facts := oneCommittee(4)
+		facts.Registry = &Registry{Accounts: map[tbls.PublicKey]*Account{{}: nil}}
+		v := &facts.Roster.Validators[0]
+		v.AwaitsDeposit, v.Needs = true, report.NeedsDeposit
+		for i := range v.Seats {
+			v.Seats[i].State = report.SeatUncertified
+		}
+		c.change(facts)
+		got := Judge(facts)
+		if (got.Verdict == VerdictBad) != c.alarms || got.Signing[Safe] > 0 || !got.has(unfinished) && !c.alarms {
+			t.Errorf("if %s, the verdict is %s: %s", name, got.Verdict, got.Headline)
+		}
 	}
 }

@@ -57,6 +57,8 @@ func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, ac
 	v.Signing = members.signing()
 	if v.Status == Exited || v.Status == Slashed {
 		v.Signing = Ended
+	} else if j.isBeingMade(v, logged, members) {
+		v.Signing = New
 	}
 	j.report.Signing[v.Signing]++
 	j.report.Status[v.Status]++
@@ -65,13 +67,25 @@ func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, ac
 	for i := range members {
 		v.Members[i].ID = members[i].id
 	}
-	if v.Signing != Ended {
+	switch v.Signing {
+	case Ended:
+	case New:
+		j.noteWork(v, logged)
+	default:
 		j.noteMembers(v, members)
 		j.noteLinks(v, members)
 		j.noteWork(v, logged)
 		j.noteIzarKey(v, members, short)
 	}
 	return members
+}
+
+// isBeingMade reports whether a key awaits its first certificate, and has no stake. Every creation is like that until it
+// is final. A key that the chain's reader has not looked up yet is as new as the roster.
+func (j *judge) isBeingMade(v *Validator, logged *report.ValidatorSummary, members committee) bool {
+	isRead := j.Registry.Problem == "" && j.Registry.Deposits.Problem == ""
+	return logged.AwaitsDeposit && logged.Generation == 0 && isRead && v.Index == nil && v.Status != DepositQueued &&
+		slices.ContainsFunc(members, func(p place) bool { return p.seat.State == report.SeatUncertified })
 }
 
 // owedVotes reports whether a validator's present members have owed it a vote in an earlier epoch.

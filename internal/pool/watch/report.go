@@ -76,11 +76,12 @@ const (
 	Unknown Signing = "unknown" // too few members are known to be ready, and too few are known to fail
 	Brink   Signing = "brink"   // it can sign, but cannot be shown to survive one more failure
 	Safe    Signing = "safe"
+	New     Signing = "new"   // its key is still being made, so it has no deposit and need not sign yet
 	Ended   Signing = "ended" // it has exited or been slashed, and need never sign again
 )
 
 // Signings lists those states, worst first.
-var Signings = []Signing{Stopped, Unknown, Brink, Safe, Ended}
+var Signings = []Signing{Stopped, Unknown, Brink, Safe, New, Ended}
 
 // Status says where a validator is in its life on the chain.
 type Status string
