@@ -5,7 +5,7 @@
 **Result:** The slashing store is our own append-only log, of about 400 lines. At 30,000 seats a commit takes 0.81 ms of CPU, against 1.8 with Pebble and 9.1 with bbolt.
 
 **Since then**, [the epoch plan](epoch-plan.md) has made the store hold each validator's plan too. An entry grew from 82 bytes to 103 at `cfc4093`, and each epoch's plans are written as well.
-So the sizes, the times and the rate of rewrites below are too low. They have not been measured again. [docs/formats.md](../../docs/formats.md#layouts-written-by-hand) has today's layout.
+So the sizes, the times and the rate of rewrites below are too low. They have not been measured again. [docs/formats.md](../../docs/formats.md) leads to today's layout.
 
 ## The problem
 
