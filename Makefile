@@ -215,7 +215,7 @@ leaving-histories: ## as many of one kind: validators are stopped and freed
 delegate-histories: ## as many of one kind: a thief of the hot key and a delegated key
 	OUT=runs/delegate-histories internal/lab/histories/sweep.sh 900000001 $(HISTORIES) $(PART)
 
-rule-histories: ## as many of one kind: a standing rule, a mender and a thief of the hot key
+rule-histories: ## as many of one kind: an auto-replace policy and a thief of the hot key
 	OUT=runs/rule-histories internal/lab/histories/sweep.sh 1000001 $(HISTORIES) $(PART)
 
 seeds: build ## the deterministic simulation, on the first SEEDS seeds of every range

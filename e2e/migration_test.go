@@ -78,7 +78,7 @@ func TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded(t *testing.T) 
 	f.replaceAndStop()
 }
 
-// Half of the witnesses have upgraded when all lose their power, so the earlier release clears nobody.
+// Half of the witnesses have upgraded when all lose their power, so the earlier release passes nobody.
 func TestScriptAPoolWithATakeoverRestartsHalfUpgradedAndMigrates(t *testing.T) {
 	if !*longMigration {
 		t.Skip("skipped: `make migration` runs this")

@@ -73,7 +73,7 @@ func TestAnOperatorThatCannotSignSaysSoEverywhere(t *testing.T) {
 	r := play(t, sevenLastingFaults, "--no-partials")
 	defer r.interrupt()
 
-	// The fence must show without a gap, also while a new epoch has no source yet: an alert starts its wait anew after one.
+	// The wait for a plan must show without a gap, also while a new epoch has no source yet: an alert starts its wait anew after one.
 	r.sleepUntil(11)
 	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
 		if _, body := r.get(1, "/v1/status"); !strings.Contains(string(body), `"fenced_validators":8`) {

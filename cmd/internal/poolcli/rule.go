@@ -34,7 +34,7 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 	names := cmd.Flags().StringSlice("spares", nil, "the admitted `OPERATORS` that may get such a member's seats")
 	cmd.Flags().DurationVar(&rule.After, "after", 6*time.Hour, "how long a member must have been dead, or a cheat")
 	cmd.Flags().DurationVar(&rule.Pause, "pause", 24*time.Hour, "the least time from one replaced operator to the next")
-	// Takes back what the rule gave to the hot key. Off, since committees then no longer mend themselves. Turn it on if
+	// Takes back what the rule gave to the hot key. Off, since committees then no longer replace members by themselves. Turn it on if
 	// you doubt the hot key or a spare. Its gain was not measured: journal/decisions/standing-rule.md.
 	withdraw := cmd.Flags().Bool("withdraw", false, "end the present rule")
 	cmd.MarkFlagsMutuallyExclusive("spares", "withdraw")

@@ -60,7 +60,7 @@ func TestADoubtfulSourceIsPlannedOnTheWordOfFPlus1OthersOrInItsOwnSlot(t *testin
 	o.allows(58, 3, nil)
 }
 
-// Without that plan, a restart would fence the member until the chain finalises.
+// Without that plan, a restart would leave the member without a plan until the chain finalises.
 func TestAMemberThatHearsNobodyPlansAsFinalityStops(t *testing.T) {
 	o := signedSource3(t)
 	o.namesUntil(51, 3, duty.Root{1})

@@ -10,7 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file has rule 6: how high a signing limit must be.
+// This file has the signing-limit rule: how high a signing limit must be.
 
 // ErrUnplaced says that an operator cannot yet tell what it may have signed.
 var ErrUnplaced = errors.New(
@@ -54,7 +54,7 @@ func (m *Machine) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) er
 	return m.Guard.SetSigningLimit(v, limit)
 }
 
-// lowestLimit returns the lowest signing limit that rule 6 allows. It changes nothing, since any pool that we serve can
+// lowestLimit returns the lowest signing limit that the signing-limit rule allows. It changes nothing, since any pool that we serve can
 // make us ask about any key.
 func (m *Machine) lowestLimit(v *cluster.Validator) duty.Watermark {
 	nextEpoch := max(m.since.epoch, m.Chain.EpochOf(m.wallSlot())) + 1

@@ -14,8 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
-// This file has rules 1, 2, 3 and 6, and rule 5 at a start.
-// catchup_test.go has rule 4, and lowest_test.go the rest of rule 5.
+// This file has the ownership, start-slot, found-plan and signing-limit rules, and the lowest-source rule at a start.
+// catchup_test.go has the adoption rule, and lowest_test.go the rest of the lowest-source rule.
 
 func TestAnOwnerPlansOnceInAnEpochAndVotesOnlyByThatPlan(t *testing.T) {
 	o := owner(t, 50)

@@ -11,7 +11,7 @@ import (
 // Reports serve to lower a lowest source. No lowest source needs that once the chain has justified the epoch before
 // ours, because no later vote has a lower source. Our own node's word for that is not enough: the node may be misled.
 // So a sample of the members must bear the node out. If the sample does not, all are asked one slot later.
-// Only time is at stake here. A lowest source that stays high can fence a validator, but never gets one slashed.
+// Only time is at stake here. A lowest source that stays high can hold a validator up, but never gets one slashed.
 
 const (
 	// sampleSize is how many members are asked first. An operator with no more peers than this asks them all.

@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file has the start check: what clears a generation after a start. The guard enforces it.
+// This file has the start check: what passes a generation after a start. The guard enforces it.
 
 // Start names one start of a process, once that is placed.
 type Start struct {
@@ -43,7 +43,7 @@ func (m *Machine) HearView(view View) {
 	m.review()
 }
 
-// clearByPlans clears a generation by the plans that other members have reported for one epoch after the start's.
+// clearByPlans passes a generation by the plans that other members have reported for one epoch after the start's.
 // That takes 2f+1 of them. During a migration, such a plan also stands for the view of a member on the old release.
 func (m *Machine) clearByPlans(v *cluster.Validator, p *poll) {
 	if m.since.epoch <= m.since.startEpoch || m.Guard.Cleared(v) {
@@ -69,7 +69,7 @@ func (m *Machine) clearByPlans(v *cluster.Validator, p *poll) {
 	}
 }
 
-// noteUncleared takes the generations that a review has found not to be cleared, and keeps those that still are not.
+// noteUncleared takes the generations that a review has found not to be past the start check, and keeps those that still are not.
 func (m *Machine) noteUncleared(found []*cluster.Validator) {
 	s := &m.since
 	s.uncleared, s.inDoubt = map[cluster.GenerationID]bool{}, map[cluster.GenerationID]bool{}

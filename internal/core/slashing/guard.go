@@ -56,7 +56,7 @@ func (g *Guard) Reserve(validators int) {
 	g.store.table.reserve(validators)
 }
 
-// Close closes every slot, and forgets the latest epoch, the adopted plans, the lowest sources and all clearing.
+// Close closes every slot, and forgets the latest epoch, the adopted plans, the lowest sources and all start checks.
 func (g *Guard) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()

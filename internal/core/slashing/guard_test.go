@@ -33,7 +33,7 @@ var (
 	shared = slashing.View{Agreed: map[cluster.OperatorID]bool{2: true, 3: true, 4: true, 5: true, 6: true, 7: true}}
 )
 
-// guardOn returns a guard with every slot open, and with tidewell cleared.
+// guardOn returns a guard with every slot open, and with tidewell past its start check.
 func guardOn(t testing.TB, fs disk.FS) *slashing.Guard {
 	guard := slashing.NewGuard(openStore(t, fs), decimalChain)
 	guard.OpenFrom(0)

@@ -13,7 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/samples"
 )
 
-// v0.1.0 has written this store. It planned with no clearing, so also from a disk that had lost its signing limit.
+// v0.1.0 has written this store. It planned with no start check, so also from a disk that had lost its signing limit.
 func TestAPlanOfAReleaseWithNoClearingEndsNoDoubt(t *testing.T) {
 	stored, err := os.ReadFile("testdata/slashing-store.v3.bin")
 	if err != nil {

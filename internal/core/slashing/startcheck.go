@@ -5,15 +5,15 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// A vault may be from before a handover, and lack its signing limit. So after a start no generation is cleared.
-// The guard only keeps and enforces that. Package recovery says what clears a generation, and why.
+// A vault may be from before a handover, and lack its signing limit. So after a start no generation is past the start check.
+// The guard only keeps and enforces that. Package recovery says what passes a generation, and why.
 
 // View is what an operator's own view of a pool's log shows of its start, and who has the same view.
-// The zero value clears nothing. Nobody may change its maps.
+// The zero value passes nothing. Nobody may change its maps.
 type View struct {
 	// Ended has the generations that a switch in the view ends. An earlier image may have handed those over.
 	Ended map[cluster.GenerationID]bool
-	// Halted has the generations whose key others may hold, unknown to the log. Nothing clears those, not even a vouch.
+	// Halted has the generations whose key others may hold, unknown to the log. Nothing passes those, not even a vouch.
 	Halted map[cluster.GenerationID]bool
 	// Agreed has the other operators that have given the same view since the start, by local id.
 	Agreed map[cluster.OperatorID]bool
@@ -38,14 +38,14 @@ func (g *Guard) SetView(pool [32]byte, view View) {
 	g.views[pool] = view
 }
 
-// Clear clears a generation until the next start, unless the view halts it.
+// Clear passes a generation until the next start, unless the view halts it.
 func (g *Guard) Clear(v *cluster.Validator) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.beyondDoubt[v.GenerationID()] = true
 }
 
-// ClearUnlessEnded clears a generation until the next start, or until our view shows a switch that ends it.
+// ClearUnlessEnded passes a generation until the next start, or until our view shows a switch that ends it.
 func (g *Guard) ClearUnlessEnded(v *cluster.Validator) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -74,12 +74,12 @@ func (g *Guard) cleared(v *cluster.Validator) bool {
 
 func (g *Guard) halted(v *cluster.Validator) bool { return g.views[v.Pool].Halted[v.GenerationID()] }
 
-// wroteCleared reports whether we were cleared when we wrote a validator's last plan.
+// wroteCleared reports whether we were past the start check when we wrote a validator's last plan.
 func (g *Guard) wroteCleared(v *cluster.Validator) bool {
 	return g.store.find(v.PublicKey).plan.cleared
 }
 
-// mayPropose reports whether a generation is cleared, or has found or adopted a plan for a slot's epoch.
+// mayPropose reports whether a generation is past the start check, or has found or adopted a plan for a slot's epoch.
 func (g *Guard) mayPropose(v *cluster.Validator, s duty.Slot) bool {
 	_, planned := g.plan(v, g.chain.EpochOf(s))
 	return planned || g.cleared(v)

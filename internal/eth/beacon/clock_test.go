@@ -21,7 +21,7 @@ func (d distant) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // docs/safety.md: "Of several nodes, one that knows is enough, while it is in sync and answers within 1/48 of a slot".
-// These are the two calls of operator.askChain, whose answer places the fence.
+// These are the two calls of operator.askChain, whose answer places the start.
 func TestTheRightNodeCountsAtAStart(t *testing.T) {
 	several(t, 2, func(r *rig) {
 		r.nodes[0].ahead = -testSlot / 2 // the local node shares our slow clock

@@ -62,7 +62,7 @@ func (a Attestation) Bytes() []byte {
 // Message implements Value.
 func (a Attestation) Message() Message { return a }
 
-// Check implements Message. The fence relies on it: a vote cast in epoch E has target E and a source below E.
+// Check implements Message. The epoch plan relies on it: a vote cast in epoch E has target E and a source below E.
 func (a Attestation) Check(c *Chain, d Duty) error {
 	if a.Source.Epoch >= a.Target.Epoch && a.Source.Epoch != 0 {
 		return fmt.Errorf("source epoch %d is not before target epoch %d", a.Source.Epoch, a.Target.Epoch)

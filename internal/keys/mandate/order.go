@@ -166,7 +166,7 @@ type ValidatorsPolicy struct {
 	Validators []Named            `codec:"3,validators"` // whose policy it is
 }
 
-// Vouch frees the pool's validators from the fence, in each process whose latest start was before Epoch.
+// Vouch frees the pool's validators from the wait for their plans, in each process whose latest start was before Epoch.
 type Vouch struct {
 	Epoch duty.Epoch `codec:"1,epoch"` // one that has begun. Only processes that started before it are freed
 }

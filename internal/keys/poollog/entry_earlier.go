@@ -8,7 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// entryV1 is an entry of version 1, which knew no mending. The structs in this file never change again.
+// entryV1 is an entry of version 1, which knew no replacement. The structs in this file never change again.
 type entryV1 struct {
 	Height   uint64          `codec:"1,height"`
 	Previous manifest.Digest `codec:"2,previous_entry"`

@@ -13,7 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-// An accusation is built again from its mending to check it, so its version can never rise.
+// An accusation is built again from its replacement to check it, so its version can never rise.
 var accusationFormat = codec.Define[Accusation]("accusation", 1) // of the old log: signed by each accuser of a replaced seat
 
 // Replacement opens moves under the auto-replace policy. A replacement with no seats closes all moves that the rule has open.

@@ -122,7 +122,7 @@ func (r *ruled) mend(leaver cluster.OperatorID, to members, by ...cluster.Operat
 	return r.append(poollog.Change{Replacement: r.replacement(leaver, r.move(to), by...)})
 }
 
-// replace mends a seat, deals it, and lets the rule's pause pass.
+// replace fills a seat, deals it, and lets the rule's pause pass.
 func (r *ruled) replace(leaver cluster.OperatorID, to members) {
 	r.Helper()
 	r.ok(r.mend(leaver, to))

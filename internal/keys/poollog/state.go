@@ -75,7 +75,7 @@ type Validator struct {
 	spent      []tbls.Proof                // the owner's proofs in the mandates to stop it
 	own        []poolstate.OwnPolicyChange // by epoch
 	lastEpoch  duty.Epoch                  // of the latest watermark of any resharing
-	replacedTo Moment                      // each mending moves this an epoch further
+	replacedTo Moment                      // each replacement moves this an epoch further
 }
 
 // OpenMove is a move that has no sharing in the log yet.

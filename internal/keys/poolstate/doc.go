@@ -31,7 +31,7 @@
 //     hard labels fit.
 //   - 2f+1 of the present members have signed an [Accusation] for that very move, within the last two epochs.
 //   - At most f members of a committee have their seats from the rule. A mandate that names the members resets that.
-//   - The rule's pause lies between the first replacements of two leavers. A validator has one mending in an epoch, and a
+//   - The rule's pause lies between the first replacements of two leavers. A validator has one replacement in an epoch, and a
 //     few to spare.
 //   - A mandate's move takes the place of the rule's, and never the reverse.
 //   - A later rule and a new guardian each end the rule, and close its open moves.

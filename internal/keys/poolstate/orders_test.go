@@ -197,7 +197,7 @@ func ownPolicy(from duty.Epoch, fees byte) Order {
 
 func TestAPolicyHoldsFromItsEpoch(t *testing.T) {
 	p := withKey(t)
-	mistake := poolPolicy(9000, 66) // which the next one mends
+	mistake := poolPolicy(9000, 66) // which the next one fixes
 	for _, order := range []Order{mistake, poolPolicy(14, 3), ownPolicy(30, 4), ownPolicy(50, 5), ownPolicy(40, 0)} {
 		p.orders(order, nil)
 	}

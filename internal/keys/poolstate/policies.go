@@ -100,7 +100,7 @@ func ownFromTheStart(own manifest.OwnPolicy) []OwnPolicyChange {
 	return []OwnPolicyChange{{Own: own}}
 }
 
-// setPolicy also replaces each change that was due in the same epoch or later. So a mistaken epoch can be mended.
+// setPolicy also replaces each change that was due in the same epoch or later. So a mistaken epoch can be fixed.
 func (s *State) setPolicy(change mandate.PoolPolicy) error {
 	replaced := func(earlier mandate.PoolPolicy) bool { return earlier.From >= change.From }
 	s.Policies = append(slices.DeleteFunc(slices.Clone(s.Policies), replaced), change)

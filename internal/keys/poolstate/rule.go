@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// MaxReplaced is the most seats in one mending. So many fit a record, with the accusations of the largest committees.
+	// MaxReplaced is the most seats in one replacement. So many fit a record, with the accusations of the largest committees.
 	MaxReplaced = 48
 	// ReplacementsAtOnce is how many replacements a validator can have in a row. After those it can have one in each epoch.
 	// So the hot key cannot fill the operators' disks while a member is dead.
@@ -36,7 +36,7 @@ type RuleInForce struct {
 
 	Mandate manifest.Digest    `codec:"2,mandate_digest"` // that has signed it
 	Leaver  cluster.OperatorID `codec:"3,leaver"`         // the latest, or zero
-	BegunAt mandate.Moment     `codec:"4,begun_at"`       // the block time of that leaver's first mending
+	BegunAt mandate.Moment     `codec:"4,begun_at"`       // the block time of that leaver's first replacement
 }
 
 // ReadyFor returns the time from which the rule allows a replacement for a leaver.

@@ -45,7 +45,7 @@ func (p pool) mends(leaver, spare cluster.OperatorID, want any) {
 	p.writes(p.Replacement(leaver, spare, theID), want)
 }
 
-// replaces mends a seat, deals it, and lets the rule's pause pass.
+// replaces fills a seat, deals it, and lets the rule's pause pass.
 func (p pool) replaces(leaver, spare cluster.OperatorID) {
 	p.t.Helper()
 	p.mends(leaver, spare, nil)

@@ -27,7 +27,7 @@ type Validator struct {
 
 	TopUps      []mandate.TopUp   `codec:"9,top_ups"`       // oldest first
 	OwnPolicies []OwnPolicyChange `codec:"10,own_policies"` // by epoch
-	ReplacedTo  mandate.Moment    `codec:"11,mended_to"`    // each mending moves this an epoch further
+	ReplacedTo  mandate.Moment    `codec:"11,mended_to"`    // each replacement moves this an epoch further
 
 	// Halted says that the pool's migration could not rule out other holders. The key then signs only its exit.
 	Halted bool `codec:"12,halted"`

@@ -110,7 +110,7 @@ func check(t *testing.T, err error) {
 
 func (n *network) lying(id cluster.OperatorID) bool { return n.gang[id].Identity != nil }
 
-// forget gives an operator an empty disk and no fence, as a build without one would have.
+// forget gives an operator an empty disk and no start rules, as a build without them would have.
 func (n *network) forget(o *node) {
 	o.unfenced = true
 	n.boot(o)

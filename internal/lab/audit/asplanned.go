@@ -10,7 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// checkAgainstScenario is the part of rule 6 that holds the record against its own scenario.
+// checkAgainstScenario is the part of the KeysAndRecord rule that holds the record against its own scenario.
 // Longer deadlines, more faults, later imports and more orphans would each excuse misses.
 func (r *run) checkAgainstScenario() {
 	r.checkTimes()

@@ -8,7 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// checkCheckpoints is the part of rule 5 on targets and sources.
+// checkCheckpoints is the WrongTarget and WrongSource rules.
 // It covers every valid signature that the chain received, owed or not, and in time or not.
 func (r *run) checkCheckpoints(v *validator) {
 	for _, s := range v.submissions {

@@ -13,7 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// checkKeys is the first part of rule 6.
+// checkKeys is the first part of the KeysAndRecord rule.
 func (r *run) checkKeys() {
 	flaws := make([]string, len(r.validators))
 	fanout.Cores(len(flaws), func(i int) {
@@ -54,7 +54,7 @@ func (t *generation) flawInKeys() string {
 	return ""
 }
 
-// checkDutiesOwed is the second part of rule 6: a record must not gain by leaving its misses out.
+// checkDutiesOwed is the second part of the KeysAndRecord rule: a record must not gain by leaving its misses out.
 func (r *run) checkDutiesOwed() {
 	if len(r.validators) < r.scenario.Validators || r.cluster.Slots < r.scenario.Slots {
 		r.find(KeysAndRecord, "The record has %d validators and %d slots, but its scenario has %d and %d.",
@@ -106,7 +106,7 @@ func (r *run) checkAttestersOwed(epoch duty.Epoch, attestations map[duty.Validat
 	}
 }
 
-// checkPartialsBehindSignatures is the last part of rule 6. One partial may be missing:
+// checkPartialsBehindSignatures is the last part of the KeysAndRecord rule. One partial may be missing:
 // that of the member who put the signature together, which need not have crossed any link.
 func (r *run) checkPartialsBehindSignatures(v *validator) {
 	if r.launcher.NoPartials {

@@ -43,7 +43,7 @@ func firstConflict(messages []duty.Message) string {
 	return ""
 }
 
-// checkSlashable is rule 1.
+// checkSlashable is the Slashable rule.
 func (r *run) checkSlashable(v *validator) {
 	var messages []duty.Message
 	for _, s := range v.submissions {
@@ -85,7 +85,7 @@ func (v *validator) partialsFor(t *generation, m duty.Message) int {
 	return shares
 }
 
-// checkDoublePartials is rule 2.
+// checkDoublePartials is the DoublePartial rule.
 func (r *run) checkDoublePartials(v *validator) {
 	for i, second := range v.partials {
 		for _, first := range v.partials[:i] {

@@ -46,7 +46,7 @@ type outcomes struct {
 	firstWrongHead    record.Duty
 }
 
-// judgeDuties is rules 4 and 5.
+// judgeDuties is the Liveness and WrongHead rules.
 func (r *run) judgeDuties() {
 	o := outcomes{busiest: r.busiest()}
 	for _, d := range r.duties {

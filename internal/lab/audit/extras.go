@@ -155,7 +155,7 @@ func (a arrival) task() extraDuty {
 	return extraDuty{committeeID{a.Kind, a.Slot, a.Committee}, a.Validator}
 }
 
-// judgeExtras holds each kind to rule 4 by itself, and sync messages to rule 5 too.
+// judgeExtras holds each kind to the Liveness rule by itself, and sync messages to the WrongHead rule too.
 func (r *run) judgeExtras() {
 	if !r.scenario.HasExtras() {
 		return
@@ -276,7 +276,7 @@ func (r *run) judgeExtra(sofar *tally, v *validator, t extraDuty, possible bool)
 	return landed, !r.owesRightHead(owing.Operators, conditions, t.slot)
 }
 
-// judgeKind holds one kind to rule 4, and returns its figures for the report.
+// judgeKind holds one kind to the Liveness rule, and returns its figures for the report.
 func (r *run) judgeKind(name string, t *tally) record.Group {
 	r.checkLiveness("eligible "+name, t.eligible)
 	r.checkLiveness("stressed "+name, t.stressed)
@@ -290,7 +290,7 @@ func (t *tally) figures() record.Group {
 	}
 }
 
-// checkCommitteesOwed is rule 6 for the extra duties.
+// checkCommitteesOwed is the KeysAndRecord rule for the extra duties.
 func (r *run) checkCommitteesOwed() {
 	attesters, syncPositions := map[record.Duty]bool{}, map[duty.Slot]int{}
 	for _, c := range r.committees {

@@ -222,7 +222,7 @@ func (r *run) medianOffer(v *validator, s duty.Slot, conditions []condition) uin
 }
 
 // checkEarnings applies only where there is something to lose: where builders bid, or a liar wants the fees.
-// Like rule 4, it forgives the worst block of a run that has under 100.
+// Like the Liveness rule, it forgives the worst block of a run that has under 100.
 func (r *run) checkEarnings(worstLossGwei uint64) {
 	takesFees := func(f scenario.Fault) bool { return f.How == scenario.LieTakeFees }
 	if r.scenario.BuilderShare == 0 && !slices.ContainsFunc(r.result.Faults, takesFees) {

@@ -85,7 +85,7 @@ func (t *Timeline) tookOrphanForTarget(operator uint32, s duty.Slot) bool {
 	return earliest <= t.cluster.DueMS(s) && t.headAt(operator, s, earliest) == *first.Block
 }
 
-// owesRightHead reports whether rule 5 counts a committee's votes for a slot's head.
+// owesRightHead reports whether the WrongHead rule counts a committee's votes for a slot's head.
 func (t *Timeline) owesRightHead(members []uint32, conditions []condition, s duty.Slot) bool {
 	slot := t.slots[s]
 	if slot.Head == nil || slot.Orphaned() || troubled(conditions) > 0 {
@@ -117,7 +117,7 @@ func (t *Timeline) plainShare(members []uint32, conditions []condition, s duty.S
 // Heads is what the format asks of a committee's votes for the head of one slot.
 type Heads struct {
 	Canonical  duty.Root
-	Owed       bool    // rule 5 counts the votes
+	Owed       bool    // the WrongHead rule counts the votes
 	PlainShare float64 // of the members that are not faulty: on whose nodes a plain client names the head
 }
 

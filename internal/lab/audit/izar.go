@@ -118,7 +118,7 @@ func (o *izarOutcomes) add(kind record.Kind, class Class, latency int64) {
 	o.possibleProposals.addIf(class.Possible, latency)
 }
 
-// judgeIzarDuties reports the duties under Izar. Where a consolidation has left few, they are held to rule 4 by
+// judgeIzarDuties reports the duties under Izar. Where a consolidation has left few, they are held to the Liveness rule by
 // themselves, since the many before the fork would hide their misses.
 func (r *run) judgeIzarDuties(o *izarOutcomes) {
 	report := r.result.Report.Izar

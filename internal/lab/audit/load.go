@@ -74,7 +74,7 @@ func load(dir string) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.imports, err = record.Imports.Load(dir); optional(err) != nil { // rule 6 finds what a missing file lacks
+	if r.imports, err = record.Imports.Load(dir); optional(err) != nil { // the KeysAndRecord rule finds what a missing file lacks
 		return nil, err
 	}
 	if r.Timeline, err = NewTimeline(&cluster, slots, r.imports, faults); err != nil {

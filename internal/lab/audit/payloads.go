@@ -39,7 +39,7 @@ func (r *run) loadGloas(dir string) error {
 	)
 }
 
-// judgeGloas holds each new kind of duty to rule 4, and the payloads' statuses to rule 5.
+// judgeGloas holds each new kind of duty to the Liveness rule, and the payloads' statuses to the WrongHead rule.
 // It must run after the other extra duties are judged.
 func (r *run) judgeGloas() {
 	if !r.scenario.HasGloas() {
@@ -106,7 +106,7 @@ func (r *run) judgePayloadAttestations() {
 	r.result.Report.Gloas.PayloadAttestations = r.judgeKind("payload attestations", sofar)
 }
 
-// checkSeatsOwed is rule 6 for the payload committees. Only a slot's attesters can have a seat.
+// checkSeatsOwed is the KeysAndRecord rule for the payload committees. Only a slot's attesters can have a seat.
 func (r *run) checkSeatsOwed(seats map[duty.Slot]int) {
 	attesters := map[duty.Slot]int{}
 	for _, d := range r.duties {

@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// checkRelease is rule 3.
+// checkRelease is the UnsafeRelease rule.
 func (r *run) checkRelease(v *validator, p *signed) {
 	if why := cmp.Or(r.couldNotWrite(p), r.outranDisk(p), r.cameLate(p), r.cameEarly(p)); why != "" {
 		r.find(UnsafeRelease, "Operator %d released validator %d's partial for %s, %s.", p.from, v.Index, describe(p.message), why)
@@ -111,7 +111,7 @@ func (r *run) loadStores(dir string) error {
 }
 
 // checkStores checks that each later reading of the sender's slashing store covers a partial.
-// Only this check can show a missing fsync: after a restart, the fence refuses whatever the store forgot.
+// Only this check can show a missing fsync: after a restart, the start rules refuse whatever the store forgot.
 func (r *run) checkStores(v *validator, p *signed) {
 	// A paused receiver can log a partial long after it was signed, so go by its slot.
 	signedAfter := min(r.cluster.StartMS(ethspec.SlotOf(p.message)), p.firstMS())

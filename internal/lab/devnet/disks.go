@@ -69,7 +69,7 @@ func (m *member) damage(f planned) error {
 	return errors.Join(m.syncedCopy().Forget(), left.Write(m.data()), os.RemoveAll(m.scratch("backup", f.place)))
 }
 
-// recordStore records what the store holds while the operator is down: the fence would hide a missing fsync.
+// recordStore records what the store holds while the operator is down: the start rules would hide a missing fsync.
 func (m *member) recordStore() error {
 	look, err := lookAtStore(m.dir(), m.id)
 	if err != nil {

@@ -2,7 +2,7 @@
 // and faults, in virtual time and on a simulated ledger. It has only tests. `make histories` runs 10,000 of them.
 //
 // A history is a few acts. In each act some faults begin or end, and then up to three copies of the pool's folder run
-// a command each, at the same time. After the last act the faults end, and a staker mends what commands can mend.
+// a command each, at the same time. After the last act the faults end, and a staker fixes what commands can fix.
 //
 // Any number of machines may go back, with their execution nodes, which then stand still or follow a fork with few blocks.
 // At most f members cheat. The cheats, and those whose nodes lie or show a busy fork, are 2f together.

@@ -270,7 +270,7 @@ func (w *world) overFGone(members []id) bool {
 	return gone > f(len(members))
 }
 
-// signsForGood reports whether a threshold of a key's members are cleared and may sign now, with no limit ahead.
+// signsForGood reports whether a threshold of a key's members are past the start check and may sign now, with no limit ahead.
 func (w *world) signsForGood(key tbls.PublicKey) bool {
 	return slices.ContainsFunc(w.keys.byKey[key], func(s *sharing) bool {
 		signers := 0

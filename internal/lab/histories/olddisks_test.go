@@ -157,7 +157,7 @@ func (w *world) delayHandover(command func(), d dice) {
 	setLie("")
 }
 
-// isolateMember has a member run on with no news from anybody, until the next restore is over. It is cleared and has no
+// isolateMember has a member run on with no news from anybody, until the next restore is over. It is past the start check and has no
 // limit, so beside a cheat it takes only one restored member that wrongly believes its node.
 func (w *world) isolateMember(d dice) {
 	members := slices.DeleteFunc(slices.Clone(w.membersBack(0, d)), func(member id) bool {

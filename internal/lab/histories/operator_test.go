@@ -305,7 +305,7 @@ func (p *process) NodeSource() (epoch, source duty.Epoch, _ error) {
 	return p.w.chain.EpochOf(slot), source, err
 }
 
-// CheckSigningLimit stands in for rule 6 of package recovery: the operator may have voted in the present epoch.
+// CheckSigningLimit stands in for the signing-limit rule of package recovery: the operator may have voted in the present epoch.
 func (p *process) CheckSigningLimit(_ *cluster.Validator, limit duty.Watermark) error {
 	p.w.mu.Lock()
 	defer p.w.mu.Unlock()

@@ -92,7 +92,7 @@ func (l *life) awaitVotes(ctx context.Context, from duty.Epoch, first index) (ep
 }
 
 // countOldDuties adds a former member's attestations and proposals since its start.
-// No other duty can slash, so a member that is not cleared still signs those.
+// No other duty can slash, so a member that is not past the start check still signs those.
 func (l *life) countOldDuties(ctx context.Context, member int) error {
 	client, err := monitor.Find(l.site.path(operatorDir(member), operator.StatusFile))
 	if err != nil {

@@ -104,7 +104,7 @@ func TestASparesVetoIsNamedAndCanBeTurnedOff(t *testing.T) {
 		}
 		n.RunTo(11.9)
 		for _, o := range n.Operators() {
-			o.Nodes[0].Stop() // the spare still serves
+			o.Nodes[0].Stop() // the fallback node still serves
 		}
 		n.ExpectAllLanded(8, 16)
 	})
@@ -116,8 +116,8 @@ func TestClocksThatAreBarelyAheadWaitForTheBlock(t *testing.T) {
 	virtual.Run(t, virtual.Options{File: repository + "scenarios/found/barely-ahead.yaml"}, nil)
 }
 
-// Each machine's clock is 1.9 s ahead, and so is the first node, which shares that clock. Only the spare's is right.
-// The spare is further away, so one request for the time can still be under way when the slot's own is sent.
+// Each machine's clock is 1.9 s ahead, and so is the first node, which shares that clock. Only the fallback node's is right.
+// The fallback node is further away, so one request for the time can still be under way when the slot's own is sent.
 func TestASlotWaitsForTheRightClockThoughRequestsOverlap(t *testing.T) {
 	t.Parallel()
 	const ahead = 1900 * time.Millisecond

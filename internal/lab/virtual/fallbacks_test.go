@@ -185,7 +185,7 @@ func hideHeze(n *virtual.Network, node *virtual.Node, slot int) {
 	node.Use(virtual.Edit("/config/spec", func(answer virtual.Object) { delete(dataOf(answer), "HEZE_FORK_EPOCH") }))
 }
 
-// Two members' first nodes were never upgraded, and so take no block from Heze on. Their spares were.
+// Two members' first nodes were never upgraded, and so take no block from Heze on. Their fallback nodes were.
 func TestAnUpgradedSpareCarriesItsOperatorIntoHeze(t *testing.T) {
 	t.Parallel()
 	const scenario = `{slots: 24, slots_per_epoch: 4, validators: 8, gloas_epoch: 0, heze_epoch: 2, proposal_share: 0.3, block_kb: 4}`

@@ -14,7 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
-// In the tests of this file the chain does not finalise, so only rule 5's reports or a vouch can free a member.
+// In the tests of this file the chain does not finalise, so only the lowest-source rule's reports or a vouch can free a member.
 
 const noFinality = `
 slots: 160

@@ -115,7 +115,7 @@ func TestNodesThatRejectABadChainKeepItsTargetFromBeingSigned(t *testing.T) {
 	}
 }
 
-// The two members whose first nodes reject the bad chain each have a spare that follows it.
+// The two members whose first nodes reject the bad chain each have a fallback node that follows it.
 func TestASpareOnABadChainDoesNotOutvoteANodeThatRejectsIt(t *testing.T) {
 	t.Parallel()
 	options := foundScenario(t, "bad-chain.yaml")

@@ -165,7 +165,7 @@ func TestAnUnusedIndexIsLookedUpAgain(t *testing.T) {
 	})
 }
 
-// The spare announces a block before the healthy first node does, and then gives data that would spoil the epoch.
+// The fallback node announces a block before the healthy first node does, and then gives data that would spoil the epoch.
 func TestASpareThatIsFirstWithTheBlockCostsNothing(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{Scenario: "{slots_per_epoch: 8, slots: 16, block_ms: [500, 500]}", Nodes: 2}
@@ -180,7 +180,7 @@ func TestASpareThatIsFirstWithTheBlockCostsNothing(t *testing.T) {
 	virtual.Run(t, options, func(n *virtual.Network) { n.ExpectAllLanded(0, 16) })
 }
 
-// Most slots are empty, so the first node's head is often old. The spare claims a newer head, and names an old source.
+// Most slots are empty, so the first node's head is often old. The fallback node claims a newer head, and names an old source.
 func TestASpareThatLiesThroughARunOfEmptySlotsCostsNothing(t *testing.T) {
 	t.Parallel()
 	const scenario = "{slots_per_epoch: 8, slots: 48, validators: 16, proposal_share: 0, empty_share: 0.7}"

@@ -391,7 +391,7 @@ func (o *Operator) killAll() {
 	}
 }
 
-// recordStore records what the store holds while the operator is down, since its fence would hide a missing fsync.
+// recordStore records what the store holds while the operator is down, since the start rules would hide a missing fsync.
 func (o *Operator) recordStore() error {
 	look, err := o.network.stage.LookAtStore(o.ID)
 	if err != nil {

@@ -156,7 +156,7 @@ func TestNoMemberClaimsASetbackWhileADeadOneIsReplaced(t *testing.T) {
 	})
 }
 
-// A member keeps to the target of its first node, so a sound spare does not make up for a stuck one.
+// A member keeps to the target of its first node, so a sound fallback node does not make up for a stuck one.
 func TestMembersWhoseFirstNodesAreStuckAreNotReady(t *testing.T) {
 	const scenario = "{slots: 44, slots_per_epoch: 8, validators: 16, proposal_share: 0}"
 	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {

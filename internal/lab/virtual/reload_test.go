@@ -134,7 +134,7 @@ func TestABadFileChangesNothingAndSaysSo(t *testing.T) {
 			n.RunFor(n.Chain.SlotLength)
 		}
 
-		write(withNodes(ours, stopped.URL)) // a spare may be listed before it runs
+		write(withNodes(ours, stopped.URL)) // a fallback node may be listed before it runs
 		outcome, err := o.Reload()
 		aboutOperator4 := func(c monitor.Concern) bool { return c.Name == "brink" || c.Name == "peers_failing" }
 		left := slices.DeleteFunc(o.Status().Warnings, aboutOperator4) // which is down throughout

@@ -84,7 +84,7 @@ type traffic struct {
 	recurring map[source]bool // a member got it while the lies to running members last
 }
 
-// source is a field as the first nodes give it, or as the spares do.
+// source is a field as the first nodes give it, or as the fallback nodes do.
 type source struct {
 	field
 	spare bool
@@ -209,7 +209,7 @@ func (l lie) try(t *testing.T, calm *traffic) {
 		t.Log("the nodes that were to lie were never asked")
 	}
 
-	// A spare's clock keeps its veto. Nothing else of a spare may cost a duty.
+	// A fallback node's clock keeps its veto. Nothing else of a fallback node may cost a duty.
 	if !teller.told || l.spare && l.part != datePart {
 		p.expectAllLanded(t, 0)
 		if p.refusals > 0 {

@@ -105,7 +105,7 @@ func New(cfg Config) *Driver {
 	return d
 }
 
-// Cleared reports whether a generation is cleared since the last start. It may be called anywhere.
+// Cleared reports whether a generation is past the start check since the last start. It may be called anywhere.
 func (d *Driver) Cleared(v *cluster.Validator) bool { return d.running.Load() && d.guard.Cleared(v) }
 
 // step gives the engine one event, and carries out what it asks for.

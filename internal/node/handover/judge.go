@@ -168,7 +168,7 @@ func (j *Judge) decide(
 	if v, known := c.Of(ending.Pool, ending.PublicKey); known && v.Latest(ending.Generation) != nil {
 		former = c.Describe(v, ending.Generation)
 	}
-	// A stored limit is no excuse: another image of this operator may have lacked it, been cleared, and signed on.
+	// A stored limit is no excuse: another image of this operator may have lacked it, passed its start check, and signed on.
 	err := allow(&former, j.watermark)
 	if errors.Is(err, recovery.ErrUnplaced) {
 		j.unable = err

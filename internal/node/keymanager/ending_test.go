@@ -160,7 +160,7 @@ func TestAShareThatComesAfterItsSuccessorsWereLoggedSignsNothing(t *testing.T) {
 	})
 }
 
-// An earlier image may have signed under the first watermark. So a later one must not free a restored member of its fence.
+// An earlier image may have signed under the first watermark. So a later one must not free a restored member of its wait for a plan.
 func TestARestoredMemberGoesByTheFirstWatermarkWhicheverItIsGiven(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		next := p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5)

@@ -185,7 +185,7 @@ func TestLateFinalityMakesALaterWatermark(t *testing.T) {
 	})
 }
 
-// Another image of the member may have lacked the limit, and may have signed on once its peers had cleared it.
+// Another image of the member may have lacked the limit, and may have signed on once it had passed its start check.
 func TestAStoredLimitDoesNotExcuseALaterWatermarkFromTheEngine(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		next := p.begin(p.create(1, 2, 3, 4), 1, 2, 3, 5)

@@ -33,7 +33,7 @@ type poolWatch struct {
 	outage      bool
 
 	lies       map[cluster.OperatorID]uint32 // as the host counts them
-	resharings uint64                        // see fellowship
+	resharings uint64                        // see peersOf
 	doubtLooks int                           // for so many more looks, a new lie proves nothing
 }
 
@@ -69,7 +69,7 @@ func (w *watch) run(ctx context.Context) {
 	}
 }
 
-// peersOf returns our fellowship in each pool in which we hold a share of a newest generation.
+// peersOf returns our peers in each pool in which we hold a share of a newest generation.
 func peersOf(c *sharedb.Contents) map[manifest.Digest]peerGroup {
 	ids := c.LocalIDs()
 	members := map[manifest.Digest][]cluster.OperatorID{}

@@ -83,7 +83,7 @@ func get[T any](ctx context.Context, c *Client, path string) (answer T, err erro
 	return answer, err
 }
 
-// Vouch drops the operator's present fence.
+// Vouch confirms the operator's disk.
 func (c *Client) Vouch(ctx context.Context) error {
 	_, err := c.call(ctx, http.MethodPost, vouchPath)
 	return err

@@ -90,7 +90,7 @@ func fenced(r *review) []Concern {
 // missingPlanPatience is within how many slots of a start the members that can confirm a plan have done so.
 const missingPlanPatience = 3
 
-// awaitingPlanFix says what the fence waits for. It suggests a vouch only where waiting has failed, and nobody is away.
+// awaitingPlanFix says what the missing plans wait for. It suggests a vouch only where waiting has failed, and nobody is away.
 func (r *review) awaitingPlanFix() string {
 	switch {
 	case r.Slot <= r.StartSlot+missingPlanPatience:

@@ -1,7 +1,7 @@
 // Package startcheck finds out, after each start, whether an operator's disk may be from before a handover.
 //
 // The view of a start is a pool's lane up to two epochs before it. The operator takes its own view from its log keeper,
-// and asks each peer for theirs. Package core/recovery clears a generation once the operator's view shows no switch that
+// and asks each peer for theirs. Package core/recovery passes a generation once the operator's view shows no switch that
 // ends it, and 2f of its other members have given the same view. The package also answers the peers' questions, from
 // the operator's own readings alone.
 package startcheck

@@ -37,7 +37,7 @@ const (
 	mostDoublings = 2
 )
 
-// Replacer mends one pool. Its exported fields must be set before Run.
+// Replacer replaces members in one pool. Its exported fields must be set before Run.
 type Replacer struct {
 	// Reader is the pool, opened for reading only. Nothing else may use it.
 	Reader *coordinator.Pool
@@ -63,7 +63,7 @@ func (m *Replacer) Lines() []string {
 	return slices.Concat(m.report.Lines(), m.activity)
 }
 
-// Run mends the pool until ctx ends.
+// Run replaces members in the pool until ctx ends.
 func (m *Replacer) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		err := m.round(ctx)

@@ -52,7 +52,7 @@ func (p *Pool) beginUnattended(ctx context.Context) (*command, error) {
 	return c, cmp.Or(p.CheckCurrent(), p.CheckHotKey())
 }
 
-// CheckCanAutoReplace fails if this folder could not mend the pool. So an auto-replacer finds that at its start, and not when a member
+// CheckCanAutoReplace fails if this folder could not replace members. So an auto-replacer finds that at its start, and not when a member
 // is dead.
 func (p *Pool) CheckCanAutoReplace(ctx context.Context) error {
 	c, err := p.beginUnattended(ctx)

@@ -314,7 +314,7 @@ func (m *mover) move(request planner.Request) (*report.Outcome, error) {
 	}
 }
 
-// send orders moves and takes them to the head, for as long as a failed one can be mended by another.
+// send orders moves and takes them to the head, for as long as a failed one can be fixed by another.
 // It returns the validators whose last change is under way.
 func (m *mover) send(request planner.Request) (deferred []manifest.Digest, _ error) {
 	for scope := m.scope; ; {

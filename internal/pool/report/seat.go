@@ -13,7 +13,7 @@ import (
 type Seat struct {
 	StopsAt duty.Epoch // for SeatStopping
 	State   SeatState
-	// Uncleared says, for SeatFenced, that the member waits to be cleared.
+	// Uncleared says, for SeatFenced, that the member awaits its start check.
 	Uncleared bool
 	// Unindexed says, for SeatSigning, that the member knows no index. That is as it should be before the deposit.
 	Unindexed bool

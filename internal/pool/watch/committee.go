@@ -124,7 +124,7 @@ func (c committee) judge(epoch *duty.Epoch) {
 	}
 }
 
-// findLockOut marks the fenced members of a committee that only finality or a vouch can free.
+// findLockOut marks the members of a committee that await plans, and that only finality or a vouch can free.
 // A vouch has its risk, so it takes more than f members to say that the chain does not finalise.
 func (c committee) findLockOut() {
 	var locked, noFinality places

@@ -15,7 +15,7 @@ import (
 
 // Report is how the pool stands at one moment. It never changes.
 type Report struct {
-	// VouchFrom, unless it is zero, is the first epoch in which a vouch would free every member that is fenced.
+	// VouchFrom, unless it is zero, is the first epoch in which a vouch would free every member that awaits its plan.
 	VouchFrom duty.Epoch `json:"vouch_from,omitempty"`
 	Overview
 	Operators  []Operator  `json:"operators"`  // worst first

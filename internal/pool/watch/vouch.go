@@ -8,7 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
-// AwaitVouch returns once a vouch of the pool would free every member that is fenced now. A vouch frees no process that
+// AwaitVouch returns once a vouch of the pool would free every member that awaits its plan now. A vouch frees no process that
 // has started in the vouch's own epoch, so that can take until the next epoch's first block.
 func AwaitVouch(ctx context.Context, p *coordinator.Pool, node *beacon.Client, timeout time.Duration) error {
 	roster, err := ReadRoster(ctx, p)
