@@ -36,7 +36,7 @@ func (r *revival) claimHandover() tbls.PublicKey {
 // startForAWhile starts some operators, and returns a function that ends them.
 func (r *revival) startForAWhile(names ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(r.ctx)
-	some := &revival{T: r.T, Fixture: r.Fixture, ctx: ctx, host: r.host}
+	some := &revival{T: r.T, Fixture: r.Fixture, ctx: ctx, host: r.host, load: r.load}
 	for _, name := range names {
 		some.startOperator(name)
 	}
@@ -65,6 +65,17 @@ func (r *revival) loseExecutionNodes(names ...string) {
 	}
 }
 
+// haltAndStop has the migration halt the first key, and then stops all operators.
+func (r *revival) haltAndStop() {
+	key := r.claimHandover()
+	r.startAll(nil)
+	stop := r.startForAWhile(released.Operators...)
+	time.Sleep(2 * epoch)
+	r.must(r.pool.Migrate(r.ctx, migration.Choices{Accepted: []tbls.PublicKey{key}}, vault.Light, func(*migration.OldLog) {}))
+	time.Sleep(2 * epoch)
+	stop()
+}
+
 func TestNoRestartRestoreOrVouchRevivesAHaltedKey(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*revival){
@@ -81,13 +92,7 @@ func TestNoRestartRestoreOrVouchRevivesAHaltedKey(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			revive(t, "943b0e31", func(r *revival) {
-				key := r.claimHandover()
-				r.startAll(nil)
-				stop := r.startForAWhile(released.Operators...)
-				time.Sleep(2 * epoch)
-				r.must(r.pool.Migrate(r.ctx, migration.Choices{Accepted: []tbls.PublicKey{key}}, vault.Light, func(*migration.OldLog) {}))
-				time.Sleep(2 * epoch)
-				stop()
+				r.haltAndStop()
 				meanwhile(r)
 				defer r.startForAWhile(unaware...)()
 				if votes := r.votesIn(3); votes[0] > 0 {
@@ -102,6 +107,34 @@ func TestNoRestartRestoreOrVouchRevivesAHaltedKey(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoRestartRestoreOrVouchRevivesAKeyWhileItsLogLoads(t *testing.T) {
+	t.Parallel()
+	revive(t, "943b0e31", func(r *revival) {
+		r.haltAndStop()
+		r.loseExecutionNodes(unaware...)
+		r.load = func() { time.Sleep(4 * epoch) }
+		defer r.startForAWhile(unaware...)()
+		vouch := func(name string) error {
+			return testpool.Must(monitor.FindOver(r.host, r.Path(name, operator.StatusFile))).Vouch(r.ctx)
+		}
+		time.Sleep(epoch)
+		for _, name := range unaware {
+			if vouch(name) == nil {
+				r.Errorf("%s takes a vouch before it has read its log", name)
+			}
+		}
+		if votes := r.votesIn(4); votes[0] > 0 {
+			r.Errorf("while the logs load, the halted key has landed %d votes", votes[0])
+		}
+		for _, name := range unaware {
+			r.must(vouch(name))
+		}
+		if votes := r.votesIn(3); votes[0] > 0 || votes[1] == 0 {
+			r.Errorf("after the later vouches, the halted key has landed %d votes, and another %d", votes[0], votes[1])
+		}
+	})
 }
 
 func TestOneLiarCannotHaveAKeyHaltedAtTheMigration(t *testing.T) {

@@ -42,6 +42,7 @@ type revival struct {
 	beaconURL string
 	lab       *chain.Client
 	pool      *coordinator.Pool
+	load      func() // see operator.Seams
 }
 
 func TestEachReleasesFoldersOpenSignMigrateAndReshare(t *testing.T) {
@@ -166,7 +167,7 @@ func (r *revival) startOperator(name string) {
 	r.running.Go(func() {
 		log := config.OpenLog(logFile)
 		unlock := func(string) (vault.Password, error) { return released.Password, nil }
-		err := operator.Run(r.ctx, r.Path(name), config, unlock, log, operator.Controls{}, operator.Seams{Sockets: r.host, Monotonic: r.monotonic})
+		err := operator.Run(r.ctx, r.Path(name), config, unlock, log, operator.Controls{}, operator.Seams{Sockets: r.host, Monotonic: r.monotonic, Load: r.load})
 		log.Close()
 		if err = errors.Join(err, logFile.Close()); err != nil || r.ctx.Err() == nil {
 			r.Errorf("%s has stopped: %v", name, err)

@@ -23,16 +23,16 @@ type pool struct {
 	id   manifest.Digest
 	wake chan struct{}
 
-	// The Checker's lock guards these two.
-	inbox inbox
-	wait  Wait
+	// The Checker's lock guards these three.
+	inbox     inbox
+	wait      Wait
+	haltsTold recovery.Start // for which the engine has the halts of our copy of the log; only the pool's goroutine writes it
 
 	// Only the pool's goroutine uses the rest.
 	own  *check // nil until a start is placed
 	open map[cluster.OperatorID]question
 	// tried has the peers for which our node was asked since the last reading. So a peer cannot keep the node busy.
-	tried     map[cluster.OperatorID]bool
-	haltsTold recovery.Start // for which the engine has the halts of our copy of the log
+	tried map[cluster.OperatorID]bool
 
 	peers      map[cluster.OperatorID]string // as of these two
 	peersState *poolstate.State
@@ -117,7 +117,6 @@ func (p *pool) tellHalts(start recovery.Start, state *poolstate.State) {
 	if !state.Opened || p.haltsTold == start {
 		return
 	}
-	p.haltsTold = start
 	halted := haltedIn(state, p.Vault().Record.Identity)
 	switch own := p.own; {
 	case len(halted) == 0:
@@ -128,6 +127,9 @@ func (p *pool) tellHalts(start recovery.Start, state *poolstate.State) {
 		view.Halted = halted
 		p.Viewed(view)
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.haltsTold = start
 }
 
 // peersIn returns the names of our peers that are a pool's operators, by local id. No other peer learns the pool's id.
