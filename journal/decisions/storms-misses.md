@@ -18,6 +18,26 @@ The member then sits the epoch out, and the duty lands only if the liar happens 
 | 75 operators, 24 slots, late blocks | 1,473 | 32 | 16 | 0 |
 | the same at `943b0e31` | 1,473 | 32 | 19 | 0 |
 
+## Three pairs at full size
+
+`943b0e31` and `4238d3b8` took turns on 32 cores with no IFMA, with `--keys dealer --no-partials`. Each cell has seeds 9431, 9432 and 9433, whose first blocks came at 1,287, 528 and 999 ms. Every run exited 0, and landed each eligible duty on the right head.
+
+| | `4238d3b8` | `943b0e31` |
+|---|---|---|
+| missed, of the 354, 281 and 196 duties of that kind | 121, 0, 13 | 172, 0, 8 |
+| other possible duties missed | 0, 0, 0 | 0, 0, 0 |
+| all duties landed, of 40,032 | 39,225, 39,315, 39,434 | 39,071, 39,164, 39,308 |
+| stressed p99, ms | 615, 825, 648 | 802, 806, 740 |
+| stressed p50, ms | 368, 438, 395 | 451, 423, 440 |
+| CPU a duty, ms | 20.8, 22.8, 20.0 | 37.7, 39.1, 37.3 |
+| largest honest operator, MiB | 98, 100, 100 | 94, 96, 94 |
+| busiest operator, which runs the adversary, MiB | 158, 141, 151 | 118, 118, 119 |
+| slashed validators, each with more than f Byzantine members | 32, 17, 25 | 27, 17, 13 |
+| the cores' wait for their host, s | 72, 147, 106 | 247, 94, 99 |
+
+Neither commit always misses fewer. Over these seeds and 9301 to 9303, the newer code missed 383 and the older 397, but the newer missed more on four seeds of six.
+Each commit brings its own adversary, on whose help these duties depend. We take that for the reason, and have not shown it.
+
 ## Options
 
 | Option | Why not |
