@@ -35,6 +35,10 @@ func TestAReportCatchesUpAndWritesPayoutsOnce(t *testing.T) {
 
 	const payouts = " --payouts out.csv --pool-fee 5% --operator-fee 2.5"
 	s.refuses(report, []mistake{
+		{"--from=", "it is empty"},
+		{"--to=", "it is empty"},
+		{"--accounts=", "it is empty"},
+		{"--payouts=", "it is empty"},
 		{"--by week", "operator, validator or customer"},
 		{"--from 31.01.2027", "a date like 2027-01-31"},
 		{"--from 9 --to 8", "ends before"},

@@ -50,6 +50,14 @@ func reportCommand(o *poolOptions) *cobra.Command {
 	flags.StringVar(&r.payouts, "payouts", "", "also write what each customer, each operator and the pool are due to this CSV `FILE`")
 	flags.StringVar(&r.poolFee, "pool-fee", "", "for --payouts: the `PERCENT` of each customer's income that the pool keeps")
 	flags.StringVar(&r.operatorFee, "operator-fee", "", "for --payouts: the `PERCENT` that the operators divide")
+	for _, name := range []string{"from", "to", "accounts", "payouts"} {
+		cli.Check(cmd, name, func() error {
+			if cmd.Flag(name).Value.String() == "" { // an unset variable must not pay out the pool's whole life again
+				return errors.New("it is empty")
+			}
+			return nil
+		})
+	}
 	cli.Check(cmd, "by", func() error {
 		if !slices.Contains(accounts.Groupings, accounts.Grouping(r.by)) {
 			return errors.New("it must be operator, validator or customer")

@@ -115,7 +115,7 @@ Of a validator that has left the pool, only the customer is applied.
 		}
 		o.readOnly = *dryRun
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			result, err := p.compareSettings(ctx, args[0])
+			result, err := p.compareSettings(ctx, args[0], from.Customers)
 			if err != nil || *dryRun {
 				return err
 			}
@@ -131,7 +131,7 @@ Of a validator that has left the pool, only the customer is applied.
 }
 
 // compareSettings prints how a file differs from the pool, and makes that the command's result.
-func (p openPool) compareSettings(ctx context.Context, path string) (*differenceResult, error) {
+func (p openPool) compareSettings(ctx context.Context, path string, customersFrom *duty.Epoch) (*differenceResult, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, cli.BadInput.Wrap(err)
@@ -157,7 +157,27 @@ func (p openPool) compareSettings(ctx context.Context, path string) (*difference
 			path, cli.Counted(len(d.Problems), "problem"), listProblems(d.Problems))
 	}
 	p.printChanges(d)
-	return result, nil
+	if customersFrom != nil {
+		err = p.checkCustomersFrom(d, *customersFrom)
+	}
+	return result, err
+}
+
+func ofCustomer(c settings.Change) bool { return c.Column == settings.Customer }
+
+// checkCustomersFrom fails if the file's customers would not come to count from an epoch.
+func (p openPool) checkCustomersFrom(d settings.Difference, epoch duty.Epoch) error {
+	if err := p.CheckIsEpoch(epoch); err != nil {
+		return cli.Usage.Errorf("--customers-from: %w", err)
+	}
+	if slices.ContainsFunc(d.Changes, ofCustomer) {
+		return nil
+	}
+	book, _ := p.Customers() // the comparison has dealt with its error
+	if err := book.CheckNotBackdated(d.Listed, epoch); err != nil {
+		return cli.Conflict.Wrap(err)
+	}
+	return nil
 }
 
 func listProblems(problems []settings.Problem) string {
@@ -199,7 +219,6 @@ func (p openPool) printChanges(d settings.Difference) {
 func (p openPool) applySettings(ctx context.Context, result *differenceResult, from coordinator.SettingsEpochs) error {
 	first, err := p.ApplySettings(ctx, result.Changes, from)
 	_, isDrafted := errors.AsType[*coordinator.UnsignedError](err)
-	ofCustomer := func(c settings.Change) bool { return c.Column == settings.Customer }
 	if (err == nil || isDrafted) && slices.ContainsFunc(result.Changes, ofCustomer) {
 		cli.Say(p.cmd, "The customers are saved. Back up %s.", p.Folder().Path(folder.CustomersFile))
 	}

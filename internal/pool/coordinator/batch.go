@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
@@ -79,7 +80,7 @@ func (p *Pool) PlannedAlready(sizes []int, named []cluster.OperatorID, options p
 		}
 		isLeftOut := func(id cluster.OperatorID) bool { return slices.Contains(p.options.LeftOut, id) }
 		fits := len(named) == 0 && len(v.Members) == size || slices.Equal(v.Members, slices.Sorted(slices.Values(named)))
-		return fits && !slices.ContainsFunc(v.Members, isLeftOut) && book.Latest(v.ID) == options.Customer
+		return fits && !slices.ContainsFunc(v.Members, isLeftOut) && book.Latest(v.ID) == customers.Canonical(options.Customer)
 	}
 	switch {
 	case slices.EqualFunc(batch, sizes, isAsked):

@@ -24,7 +24,7 @@ func (p *Pool) noteCustomer(name string, validatorIDs []manifest.Digest) error {
 		for _, id := range validatorIDs {
 			// With no name, the first run of a command that is now repeated may have given one.
 			if v := p.State().Validator(id); v == nil || v.Newest() == nil && name != "" {
-				book.Assign(id, customers.Term{Name: name}, now)
+				book.Assign(id, customers.Term{Name: customers.Canonical(name)}, now)
 			}
 		}
 	})

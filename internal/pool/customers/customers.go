@@ -15,6 +15,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -33,6 +35,9 @@ func CheckName(name string) error {
 	}
 	return nil
 }
+
+// Canonical returns the one spelling of a name. Some systems save a letter and its accent apart.
+func Canonical(name string) string { return norm.NFC.String(name) }
 
 // Term is the time of one customer: from an epoch, until the next term begins.
 type Term struct {
@@ -84,6 +89,26 @@ func (b Book) Assign(validator manifest.Digest, term Term, now time.Time) {
 	if terms := b.With(validator, term); !slices.Equal(terms, b.Terms(validator)) {
 		b[validator] = History{terms, max(now.UnixNano(), b[validator].Changed+1)} // clocks differ
 	}
+}
+
+// CheckNotBackdated fails if the last change among some validators holds only from after an epoch.
+// To give them the customers that they have, from that epoch, would change nothing and pass for a correction.
+func (b Book) CheckNotBackdated(validators []manifest.Digest, from duty.Epoch) error {
+	var last History
+	var begins duty.Epoch
+	for _, validator := range validators {
+		if h := b[validator]; len(h.Terms) > 0 && h.Changed >= last.Changed {
+			if h.Changed > last.Changed {
+				last, begins = h, 0
+			}
+			begins = max(begins, h.Terms[len(h.Terms)-1].From)
+		}
+	}
+	if begins > from {
+		return fmt.Errorf("the file's customers are set already, but the last of them only from epoch %d: "+
+			"to count them from epoch %d, first apply other names from that epoch, and then these", begins, from)
+	}
+	return nil
 }
 
 // Group is the validators that have one history. A Book is stored as its groups.

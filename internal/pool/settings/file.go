@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/csvtext"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/typed"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/input"
 )
 
@@ -59,7 +60,8 @@ func (p Problem) String() string {
 
 // Difference is how a file differs from the pool. With any problem, it has no changes.
 type Difference struct {
-	Rows     int // how many validators the file lists
+	Rows     int               // how many validators the file lists
+	Listed   []manifest.Digest // their ids
 	Changes  []Change
 	Problems []Problem
 	Ignored  []string // the columns that are the keeper's own
@@ -215,7 +217,7 @@ func (c *comparison) compareRow(line int, cells []string) {
 	case c.seen[key] != 0:
 		c.refuse(line, keyColumn, "line %d has this validator too", c.seen[key])
 	default:
-		c.seen[key] = line
+		c.seen[key], c.Listed = line, append(c.Listed, c.present[key].ValidatorID)
 		for _, column := range columns {
 			if at := slices.Index(c.header, column); at >= 0 {
 				c.compareCell(line, *c.present[key], column, cells[at])

@@ -85,7 +85,7 @@ func (r Row) Text(column Column) string {
 func (r *Row) set(column Column, text string) (err error) {
 	switch column {
 	case Customer:
-		r.Customer, err = text, customers.CheckName(text)
+		r.Customer, err = customers.Canonical(text), customers.CheckName(text)
 	case Graffiti:
 		if r.Own.Graffiti, err = text, manifest.CheckGraffiti(text); strings.ContainsFunc(text, unicode.IsControl) {
 			err = errors.New("graffiti is one line, with no tab")

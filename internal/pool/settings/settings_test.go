@@ -40,6 +40,7 @@ func TestAFileIsReadAsPeopleSaveIt(t *testing.T) {
 	for file, want := range map[string]string{
 		"pubkey,gas_limit\rK1,\rK2,3.6000000E+07\r":                                  `3 gas_limit "36000000"`,
 		"pubkey,customer\nK1,Acme\nK2,Bell":                                          `3 customer "Bell"`,
+		"pubkey,customer\nK2,Zoe\u0308":                                              `2 customer "Zoë"`,
 		"pubkey,graffiti\nK1,\n":                                                     `2 graffiti ""`,
 		"\ufeffsep=;\r\nOur validators\r\n\r\nCustomer;Public Key\r\n#1;K2\r\n;\r\n": `5 customer "#1"`,
 		"pubkey\tnotes\tGas Limit\n# old\nK2\ta, b\t36,000,000\n":                    `3 gas_limit "36000000"`,
