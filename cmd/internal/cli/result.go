@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 )
@@ -51,6 +52,7 @@ type execution struct {
 	result  any
 	settled bool // ReturnNow has had the last word
 	printed bool
+	unsaid  atomic.Pointer[error] // why some words did not reach the standard output
 }
 
 type executionKey struct{}
@@ -108,7 +110,21 @@ func Words(cmd *cobra.Command) io.Writer {
 	if AsJSON(cmd) {
 		return cmd.ErrOrStderr()
 	}
-	return cmd.OutOrStdout()
+	return watchedOutput{cmd.OutOrStdout(), executionOf(cmd)}
+}
+
+// watchedOutput notes a failure, so that a listing that a full disk has cut off does not pass for whole.
+type watchedOutput struct {
+	to io.Writer
+	of *execution
+}
+
+func (w watchedOutput) Write(text []byte) (int, error) {
+	n, err := w.to.Write(text)
+	if err != nil {
+		w.of.unsaid.Store(new(err))
+	}
+	return n, err
 }
 
 // Execute runs a command line. With --json, it prints one document: the result, the error, or both.
@@ -120,6 +136,9 @@ func Execute(ctx context.Context, root *cobra.Command, args []string) error {
 	cmd, err := root.ExecuteContextC(context.WithValue(ctx, executionKey{}, e))
 	if err != nil && !e.began {
 		err = Usage.Wrap(err)
+	}
+	if unsaid := e.unsaid.Load(); err == nil && unsaid != nil {
+		err = fmt.Errorf("the command has done its work, but not all of its output was written: %w", *unsaid)
 	}
 	// A command line that was refused may not have been read as far as --json.
 	asJSON := AsJSON(cmd) || !e.began && (slices.Contains(args, "--json") || slices.Contains(args, "--json=true"))
