@@ -117,9 +117,9 @@ var (
 const (
 	LieSilent       = "silent"        // it sends nothing
 	LieInvalidValue = "invalid_value" // it proposes, votes for and signs values that no honest member takes
-	LieBadSignature = "bad_signature" // it sends forged votes
+	LieBadSignature = "bad_signature" // its votes carry forged proofs
 	LieBadPartial   = "bad_partial"   // it votes, and sends wrong partials
-	LieRoundSpam    = "round_spam"    // it sends votes for rounds that have not come
+	LieRoundSpam    = "round_spam"    // it sends needless round changes and false decisions
 	LieReplay       = "replay"        // it sends earlier frames again
 	LieFlood        = "flood"         // it sends as much as it can
 	LieGarbage      = "garbage"       // it sends malformed frames
