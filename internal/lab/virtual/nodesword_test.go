@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,6 +142,27 @@ func TestAFarJustifiedEpochDuringARefreshStopsNoValidator(t *testing.T) {
 		}
 		n.Pool.Do(refreshAll) // the watermark comes from the switch's block, and not from the pool's node
 		n.ExpectAllLanded(0, 48)
+	})
+}
+
+// The epoch in which the pool asked is justified by the time that the node answers.
+func TestAnEpochThatEndsDuringAQuestionFailsNoImport(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: shortEpochs}, func(n *virtual.Network) {
+		n.RunTo(7.9)
+		asked := n.Epoch()
+		var crossed atomic.Bool
+		defer n.Pool.Node.Use(virtual.On("/finality_checkpoints", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if n.Epoch() == asked {
+				time.Sleep(n.Chain.SlotLength / 3)
+				crossed.Store(n.Epoch() > asked)
+			}
+			next.ServeHTTP(w, r)
+		}))()
+		n.Pool.Do(importWith(must(tbls.GenerateKey(rand.Reader)), duty.Watermark{Source: asked - 2, Target: asked - 1}))
+		if !crossed.Load() {
+			n.T.Error("no epoch ended during the question")
+		}
 	})
 }
 

@@ -84,9 +84,22 @@ func (p *Pool) checkHeadIsRecent(ctx context.Context) error {
 	return nil
 }
 
-func (p *Pool) now(ctx context.Context) (state planner.Present, err error) {
+func (p *Pool) now(ctx context.Context) (planner.Present, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(p.Timeout, calls.DefaultTimeout))
 	defer cancel()
+	for {
+		state, err := p.askPresent(ctx)
+		if err == nil || !state.Begun || ctx.Err() != nil {
+			return state, err
+		}
+		// An epoch that ended while we asked may rightly be justified in the answer, so that is no failure of the node.
+		if slot, _ := state.SlotAt(time.Now()); state.EpochOf(slot) == state.EpochOf(state.Slot) {
+			return state, err
+		}
+	}
+}
+
+func (p *Pool) askPresent(ctx context.Context) (state planner.Present, err error) {
 	state.Chain, err = p.Chain(ctx)
 	if err != nil {
 		return state, err
