@@ -2,7 +2,7 @@
 
 **2027-01-05 · commit c99aaf23 · holds**
 
-**Result:** Seventy promises, and [45 more](#promised-since-the-second-release) of 2027-01-08, each with its source and a way to check it from outside. [The bugs](../README.md#bugs) cite them by number.
+**Result:** Seventy promises, and [67 more](#promised-since-the-second-release) of 2027-01-08, each with its source and a way to check it from outside. [The bugs](../README.md#bugs) cite them by number.
 
 They were listed by somebody who wrote none of the code. **Each broken promise is a bug, even if a document admits it.**
 Where a document narrows the brief or a standing rule, the brief's wording holds: see [the last section](#where-the-documents-narrow-or-contradict).
@@ -184,6 +184,48 @@ These were added on 2027-01-08, from what changed after `3fc78cb5`. Their lister
 | P113 | Hundreds of operators can start at once, and dead peers do not slow the others' links. | network.md; CHANGELOG | P15 when all restart |
 | P114 | A key that a migration has halted never signs a vote or a block again, and can exit. | migration.md | Accept a doubted key, and restore its members |
 | P115 | A pool's status names a lock-out, and `pool vouch` ends it. | pool.md | Restart over f members across an epoch's edge, without finality |
+
+## Promised by the rewritten manual
+
+These were added on 2027-01-08, from the brief, the README, SECURITY.md, the changelog and the manual at `86de91b1`, with their later changes. Their lister wrote none of the code or the pages.
+It did not read architecture.md, formats.md or the glossary, and of the reference it read only the API and the devnet.
+
+The sources above name pages that are gone. Their subjects are now here:
+
+| Page | Promises |
+|---|---|
+| README, safety.md | P1 to P5, P7 to P17, P19, P21, P22, P24, P26 to P28, P32, P39 to P41, P44, P45, P49, P50, P68, P69, P87 to P89, P93, P98, P102, P103, P107 |
+| operator.md | P18, P23, P29 to P31, P33, P34, P55, P57, P58, P63, P64, P70, P77, P82, P83, P86, P90, P104, P105 |
+| pool.md, getting-started.md | P35 to P38, P42, P43, P46 to P48, P51 to P54, P59, P60, P72, P80, P84, P85, P91, P92, P94, P95, P114 |
+| SECURITY.md | P65, P67, and P25 without "or stop it" |
+| post-quantum.md | P96, P106, P108 to P110 |
+| troubleshooting.md, testing.md, the changelog | P56, P62, P74, P75, P111, P115 |
+| not spelt out in those pages, but still owed to users | P6, P20, P61, P66, P73, P76, P78, P79, P81, P97, P99 to P101, P112, P113 |
+
+| Id | Promise | Source | How a record checks it |
+|---|---|---|---|
+| P116 | With 40,000 validators on 600 operators, beside liars and crashes, each duty lands as one valid signature, on the right head, before its deadline. | Brief; README | P1, P4 and P20 on storm.yaml at full size |
+| P117 | `pool report` gives each validator's duties and income as the chain had them, also after kills of `pool serve`. It needs no key, and runs beside any command. | accounts.md | The rows against the chain's record |
+| P118 | Each amount has the same sum by validator, operator and customer. Each epoch belongs to the customer and the members of that epoch. | accounts.md | Add up the three reports, across a move and a change of customer |
+| P119 | Payouts add up exactly to the report's total. A span with a gap is refused, and so is a file with other contents. | accounts.md | Add up the file |
+| P120 | An epoch that is not booked never counts as zero: the report fails with `gaps`. A damaged epoch is rebuilt. | accounts.md | Ask for epochs that are not final, or pruned. Tear epochs' files |
+| P121 | With `--json`, standard output is one document. The exit code is 0, 64 for a bad command line, or 1, and a failure has a code. | automation.md | Parse it, also for interrupted commands |
+| P122 | A repeated command finishes what is left, and does nothing twice. `--batch`, `--up-to-record` and `--replace` name the request. A repeat's deposits are `"new": false`. | automation.md | Interrupt it and repeat it twice. Count validators, deposits and generations |
+| P123 | Reading commands run beside a writer, on a consistent copy. | automation.md | Read during a change |
+| P124 | `pool settings apply` orders only the difference, and nothing if a row is bad. Customers reach neither the chain nor the operators. | automation.md | The log before and after |
+| P125 | A delegated key creates and exits only within its counts, addresses, operators and expiry, and can order nothing else. The operators enforce that, and the log shows each exit. | automation.md; safety.md | Order beyond each limit, also with a program that does not check first |
+| P126 | A revocation or a new hot key ends a delegation. The folder writes no deposit for a thief's validators. | automation.md | Order from a copy of the folder that is older than the revocation |
+| P127 | An accepted job outlasts a restart. A failed one goes on when it is repeated, and a finished one's result never changes. | automation.md; reference/api.md | Kill the service under clients, and compare all answers |
+| P128 | One idempotency key never makes two sets of validators. Another body gets 409, and a restored folder `ordered_elsewhere`. | the same | Race clients under kills, and restore the folder. Count the validators |
+| P129 | Only the API's token can order. Off loopback the API needs TLS and a reading token. | automation.md | Give a wrong token, and leave the flags out |
+| P130 | `splitkey restore` rebuilds an operator from one backup and its password. A backup of v0.2.0 needs the nodes and pools too. | operator.md | Empty the folder, restore it, and kill another member |
+| P131 | `pool exit --save-each` signs only what is missing, and replaces no file. An early exit with a wrong index ends no validator. | integrations.md | Repeat it, and send swapped indices |
+| P132 | An operator records each proposal's source, and its value where it knows that. | integrations.md | Its history against `offers.jsonl` |
+| P133 | The Helm chart runs one copy of an operator, and keeps its volume. | integrations.md | Upgrade and uninstall on a cluster |
+| P134 | A keeper proves no start after its worker has hung for over a minute. | safety.md | Pause the worker that long, across an epoch boundary |
+| P135 | No confirmation of a disk revives a halted key. | pool.md | P114, with `vouch` at each member as it starts |
+| P136 | No known issue can get a validator slashed, and each has a test that is expected to fail. | limits.md | P1 in each run that shows one |
+| P137 | The README's commands work as written, and the commands of performance.md give its figures. | README; performance.md | Run them |
 
 ## Where the documents narrow or contradict
 
