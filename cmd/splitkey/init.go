@@ -94,6 +94,7 @@ func (o *options) madeAlready(cmd *cobra.Command, asked manifest.OperatorRecord)
 // newOperatorFlags are for a command that makes an operator.
 func newOperatorFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 	recordFlags(cmd, record)
+	cmd.PreRun = func(*cobra.Command, []string) { dropEmpty(record.Labels) }
 	cmd.Flags().StringVar(&record.Name, "name", "", "what pools will call this operator")
 	cmd.Flags().Uint32Var((*uint32)(&record.ID), "id", 0, "the operator's number, "+
 		"which must differ from those of all its peers (default: derived from its identity key)")
@@ -168,7 +169,7 @@ func firstConfig(cmd *cobra.Command, address string) (operator.Config, error) {
 		return config, err
 	}
 	if len(config.Beacon) == 0 {
-		return config, errors.New("name the operator's beacon node with --beacon URL")
+		return config, cli.Usage.Errorf("name the operator's beacon node with --beacon URL")
 	}
 	_, err := config.Complete()
 	return config, err

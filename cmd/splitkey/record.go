@@ -27,6 +27,11 @@ func recordFlags(cmd *cobra.Command, record *manifest.OperatorRecord) {
 		"operators fail together, such as provider=acme; repeat the flag for more")
 }
 
+// dropEmpty removes each label that was given with no value.
+func dropEmpty(labels map[string]string) {
+	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+}
+
 // recordResult is what the operator record says.
 type recordResult struct {
 	Name      string             `json:"name"`
@@ -81,7 +86,7 @@ A label with no value is removed. With no flag, the record is written again as i
 			labels := map[string]string{}
 			maps.Copy(labels, record.Labels)
 			maps.Copy(labels, asked.Labels)
-			maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+			dropEmpty(labels)
 			record.Labels = labels
 		}
 		record.Sequence = max(record.Sequence, asked.Sequence)

@@ -14,15 +14,21 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 )
 
-func TestAnotherWalletPaysForSetup(t *testing.T) {
-	s := newShell(t)
+// startSetup has four operators join a new pool. It returns the command less the added flags.
+func (s *shell) startSetup(flags string) (string, *job) {
 	addresses := s.freeAddresses(5)
 	setup := "pool setup --dir p --name tidewell --beacon BEACON --validators 2 --yes --address " + addresses[4] +
 		" --guardian g.vault --guardian-password-file second --withdrawal-address " + withdrawal + " --fee-recipient " + withdrawal
-	first := s.start(setup+" --transactions mandate.json", "yes\n")
+	first := s.start(setup+flags, "yes\n")
 	for i, name := range []string{"a", "b", "c", "d"} {
 		s.start(first.joinCommand()+" --dir "+name+" --name "+name+" --address "+addresses[i], "yes\n")
 	}
+	return setup, first
+}
+
+func TestAnotherWalletPaysForSetup(t *testing.T) {
+	s := newShell(t)
+	setup, first := s.startSetup(" --transactions mandate.json")
 	first.await("Your wallet pays")
 	<-first.ended
 	if said := fmt.Sprint(first.err); !strings.Contains(said, "mandate.json has 1 transaction") || strings.Contains(said, "Fix that") {

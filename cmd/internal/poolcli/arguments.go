@@ -7,9 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/typed"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/input"
 )
 
@@ -51,6 +54,20 @@ func parseKeys(args []string) ([]tbls.PublicKey, error) {
 		}
 	}
 	return keys, nil
+}
+
+func graffitiFlag(cmd *cobra.Command, text *string, usage string) {
+	cmd.Flags().StringVar(text, "graffiti", "", usage)
+	cli.Check(cmd, "graffiti", func() error { return manifest.CheckGraffiti(*text) })
+}
+
+func checkSizes(sizes ...int) error {
+	for _, size := range sizes {
+		if err := cluster.CheckSize(size); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addressFlag takes an execution-layer account.

@@ -23,8 +23,7 @@ const mostPlanned = 1 << 20
 func validatorOptionFlags(cmd *cobra.Command, w *planner.ValidatorOptions) {
 	cmd.Flags().Var(addressFlag{&w.FeeRecipient}, "fee-recipient",
 		"the account that gets these validators' fees (default: the pool's)")
-	cmd.Flags().StringVar(&w.Graffiti, "graffiti", "",
-		"the graffiti of these validators' blocks (default: the pool's)")
+	graffitiFlag(cmd, &w.Graffiti, "the graffiti of these validators' blocks (default: the pool's)")
 	cmd.Flags().StringVar(&w.Customer, "customer", "", "the `NAME` of whom these validators are for; no operator and no chain learns it")
 	cli.Check(cmd, "customer", func() error { return customers.CheckName(w.Customer) })
 }
@@ -62,6 +61,7 @@ So a script names each batch with --batch: a batch is planned once, whenever and
 	var options planner.ValidatorOptions
 	counts := cmd.Flags().IntSlice("validators", nil, "how many validators; or a number for each size")
 	sizes := cmd.Flags().IntSlice("size", []int{4}, "the size of their committees: 4, 7, 10 or 13")
+	cli.Check(cmd, "size", func() error { return checkSizes(*sizes...) })
 	ether := cmd.Flags().Uint16("amount", deposit.EtherToActivate, "each deposit, in ETH")
 	// Lets one validator stake up to 2048 ETH, and so needs fewer seats. Off, since the chain has no way back to type
 	// 0x01, and pays nothing out by itself below 2048 ETH. Turn it on for stakes of over 32 ETH. Its gain was not
@@ -85,6 +85,9 @@ So a script names each batch with --batch: a batch is planned once, whenever and
 			wanted = append(wanted, slices.Repeat([]int{(*sizes)[i]}, count)...)
 		}
 		options.Gwei = uint64(*ether) * deposit.GweiPerEther
+		if err := deposit.CheckAmount(options.Prefix(), options.Gwei); err != nil {
+			return cli.Usage.Wrap(err)
+		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
 			if err := p.ReadAndConfirm(ctx); err != nil {
 				return err

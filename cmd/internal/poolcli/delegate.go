@@ -90,7 +90,7 @@ func parsePayees(texts []string) (payees []mandate.Payee, _ error) {
 			err = addressFlag{&payee.FeeRecipient}.Set(feeRecipient)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("--withdrawal-address %.90q: %w", text, err)
+			return nil, cli.Usage.Errorf("--withdrawal-address %.90q: %w", text, err)
 		}
 		payees = append(payees, payee)
 	}

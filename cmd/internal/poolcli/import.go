@@ -48,6 +48,7 @@ until ` + "`splitkey pool stop`" + ` has released it here.
 	first := cmd.Flags().Uint64("first-epoch", 0,
 		"the first epoch in which they may sign (default: as soon as the doppelganger check has passed)")
 	size := cmd.Flags().Int("size", 4, "the size of their committees: 4, 7, 10 or 13")
+	cli.Check(cmd, "size", func() error { return checkSizes(*size) })
 	// Takes keys from a pool that can no longer release them. Off, since a key that the other pool still signs for gets
 	// slashed. Set it only if that pool's shares are gone for good. Its gain was not measured: journal/decisions/claims.md.
 	stuck := cmd.Flags().String("risk-slashing", "",

@@ -161,11 +161,11 @@ func (o *poolOptions) checkNewFolder() error {
 		return cli.Conflict.Errorf("%s exists already, so nothing was changed; to start anew, name another folder with --dir",
 			o.path(folder.DefinitionFile))
 	case len(o.beacons) == 0:
-		return errors.New("name a beacon node with --beacon, so that the pool knows its network")
+		return cli.Usage.Errorf("name a beacon node with --beacon, so that the pool knows its network")
 	case o.storeURL != "" && !store.IsURL(o.storeURL):
 		return errNoStoreURL
 	case len(o.guardians) > 1:
-		return errors.New("--guardian makes one key; make several with `splitkey pool guardian-key`, " +
+		return cli.Usage.Errorf("--guardian makes one key; make several with `splitkey pool guardian-key`, " +
 			"and name them with --guardian-key")
 	case len(o.guardians) == 1:
 		return o.checkNewGuardian(o.guardians[0])
@@ -226,7 +226,7 @@ func (o *poolOptions) checkNewGuardian(path string) error {
 		return fmt.Errorf("%s is inside the pool's folder, so whoever steals that has both keys: "+
 			"name a file elsewhere with --guardian, or a new folder for the pool with --dir", path)
 	case strings.HasSuffix(path, "/") || err == nil && info.IsDir():
-		return fmt.Errorf("--guardian takes a file, such as %s, and not a folder",
+		return cli.Usage.Errorf("--guardian takes a file, such as %s, and not a folder",
 			filepath.Join(path, "guardian.vault"))
 	case err == nil && !folder.BeganGuardian(o.dir): // otherwise Init looks whether it is ours
 		return fmt.Errorf("%s exists already and may be another pool's, so nothing was changed: "+

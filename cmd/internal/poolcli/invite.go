@@ -145,9 +145,6 @@ The command takes no password and no lock, so it can run for days beside other c
 	life := cmd.Flags().Duration("for", 24*time.Hour, "how long the link works")
 	cli.Check(cmd, "for", cli.Between(life, time.Millisecond, 365*24*time.Hour))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if options.operators < 1 {
-			return errors.New("give --operators a number above zero")
-		}
 		pool, err := manifest.LoadPoolDefinition(o.path(folder.DefinitionFile))
 		if err != nil {
 			return fmt.Errorf("%w; name the pool's folder with --dir, or make a pool with `splitkey pool setup`", err)

@@ -64,11 +64,11 @@ func guardianKeyFlags(cmd *cobra.Command, keyFlag, thresholdFlag string) func() 
 		for i, text := range *texts {
 			digits, _, _ := strings.Cut(text, "-")
 			if guardian.Keys[i].UnmarshalText([]byte(digits)) != nil {
-				return guardian, fmt.Errorf("key %d of --%s is no public key, which has 0x and 64 hex digits",
+				return guardian, cli.Usage.Errorf("key %d of --%s is no public key, which has 0x and 64 hex digits",
 					i+1, keyFlag)
 			}
 			if !strings.EqualFold(text, withChecksum(guardian.Keys[i])) {
-				return guardian, fmt.Errorf("key %d of --%s has a typing error, or lacks its checksum: "+
+				return guardian, cli.Usage.Errorf("key %d of --%s has a typing error, or lacks its checksum: "+
 					"give the whole line that `splitkey pool guardian-key` prints", i+1, keyFlag)
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/typed"
 )
@@ -28,6 +29,10 @@ type listenOptions struct {
 func (l *listenOptions) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&l.address, "listen", "127.0.0.1:9190",
 		"the `ADDRESS` to serve on; any but a loopback address needs --token-file, and with --api-token-file also --tls-cert")
+	cli.Check(cmd, "listen", func() error {
+		_, _, err := net.SplitHostPort(l.address)
+		return cmp.Or(typed.CheckPort(l.address), err)
+	})
 	// Keeps strangers from the page. Off, since the page is served on loopback by default. Set it for any other
 	// address. Its gain was not measured, and it has no journal entry.
 	cmd.Flags().StringVar(&l.tokenFile, "token-file", "", "a `FILE` with a secret that every request must give; it only reads")
@@ -93,10 +98,10 @@ func (l *listenOptions) checkReach(address net.Addr) error {
 	switch at, isTCP := address.(*net.TCPAddr); {
 	case isTCP && at.IP.IsLoopback():
 	case l.token == "":
-		return fmt.Errorf("other machines can reach %s, and the page shows where the pool is weak: "+
+		return cli.Usage.Errorf("other machines can reach %s, and the page shows where the pool is weak: "+
 			"give --token-file, or listen on 127.0.0.1", l.address)
 	case l.apiToken != "" && l.certificateFile == "":
-		return fmt.Errorf("other machines can reach %s, and could read the token or change a deposit on its way: "+
+		return cli.Usage.Errorf("other machines can reach %s, and could read the token or change a deposit on its way: "+
 			"give --tls-cert and --tls-key, or listen on 127.0.0.1", l.address)
 	}
 	return nil

@@ -45,7 +45,7 @@ func (o *poolOptions) draftFlags(cmd *cobra.Command) {
 // eachGuardianFile calls use with each file that --guardian names, and its password.
 func (o *poolOptions) eachGuardianFile(read cli.PasswordReader, use func(string, vault.Password) error) error {
 	if len(o.guardianPasswordFiles) > 0 && len(o.guardianPasswordFiles) != len(o.guardians) {
-		return errors.New("give one --guardian-password-file for each --guardian, in the same order")
+		return cli.Usage.Errorf("give one --guardian-password-file for each --guardian, in the same order")
 	}
 	for i, path := range o.guardians {
 		var passwordFile string

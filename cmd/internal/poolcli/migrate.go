@@ -2,7 +2,6 @@ package poolcli
 
 import (
 	"context"
-	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,10 +39,10 @@ changes nothing else.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		var choices migration.Choices
 		if choices.Accepted, err = parseKeys(*accepted); err != nil {
-			return fmt.Errorf("--accept: %w", err)
+			return cli.Usage.Errorf("--accept: %w", err)
 		}
 		if choices.Overruled, err = parseKeys(*overruled); err != nil {
-			return fmt.Errorf("--overrule-history: %w", err)
+			return cli.Usage.Errorf("--overrule-history: %w", err)
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if _, unknown := p.OperatorIDs(*gone); unknown != nil {

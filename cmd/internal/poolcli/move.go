@@ -68,6 +68,7 @@ func resizeCommand(o *poolOptions) *cobra.Command {
 		Example: "  splitkey pool resize --all --size 7 --guardian /media/usb/guardian.vault",
 	}
 	keys, size := validatorArgs(cmd), cmd.Flags().Int("size", 0, "the new size: 4, 7, 10 or 13")
+	cli.Check(cmd, "size", func() error { return checkSizes(*size) })
 	cli.RequireFlags(cmd, "size")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

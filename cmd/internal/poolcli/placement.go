@@ -86,7 +86,7 @@ It shows where more than f members of a committee share a label, a client or a h
 
 func (o *poolOptions) setHardLabels(cmd *cobra.Command, keys []string) error {
 	if len(keys) == 0 {
-		return fmt.Errorf("give --hard the keys of labels, such as provider,region; or %s", noLabels)
+		return cli.Usage.Errorf("give --hard the keys of labels, such as provider,region; or %s", noLabels)
 	}
 	if slices.Equal(keys, []string{noLabels}) {
 		keys = nil

@@ -23,8 +23,7 @@ import (
 func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
 	flags := cmd.Flags()
 	flags.Var(addressFlag{&policy.FeeRecipient}, "fee-recipient", "the account that gets the fees of blocks")
-	flags.StringVar(&policy.Graffiti, "graffiti", "",
-		"the graffiti of blocks; if it is empty, each operator's own counts")
+	graffitiFlag(cmd, &policy.Graffiti, "the graffiti of blocks; if it is empty, each operator's own counts")
 	// Earns builders' bids. Off, since the members cannot see whom a builder's block pays, and depend on its relay.
 	// Turn it on if their nodes have relays that you trust. No real builder was run, so its gain was not measured:
 	// journal/decisions/duties.md and journal/decisions/fees.md.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"slices"
@@ -120,18 +119,18 @@ func (r *reportOptions) query(chain *duty.Chain) (accounts.Query, error) {
 	if r.from != "" {
 		span, err := accounts.ParseSpan(r.from, chain, true)
 		if err != nil {
-			return q, fmt.Errorf("--from %q: %w", r.from, err)
+			return q, cli.Usage.Errorf("--from %q: %w", r.from, err)
 		}
 		q.From = &span.From
 	}
 	if r.to != "" {
 		span, err := accounts.ParseSpan(r.to, chain, false)
 		if err != nil {
-			return q, fmt.Errorf("--to %q: %w", r.to, err)
+			return q, cli.Usage.Errorf("--to %q: %w", r.to, err)
 		}
 		q.To = &span.To
 	}
-	return q, q.Check()
+	return q, cli.Usage.Wrap(q.Check())
 }
 
 func (r *reportOptions) adviseOn(gaps []accounts.Gap) string {

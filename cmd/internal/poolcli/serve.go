@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
 	"github.com/splitkey/splitkey/internal/pool/api"
 	"github.com/splitkey/splitkey/internal/pool/autoreplace"
@@ -104,12 +103,7 @@ func (s serveOptions) serve(ctx context.Context, p openPool, m *autoreplace.Repl
 		Report: watcher.Report, History: history.Last, Accounts: books.Overview, Token: s.token, APIToken: s.apiToken,
 	})
 	work := api.Config{Token: s.apiToken, Jobs: s.jobs.queue, Delegations: p.followDelegations(watcher)}
-	server := &http.Server{
-		Handler:        api.Handler(work, views),
-		MaxHeaderBytes: 64 << 10,
-		ReadTimeout:    10 * time.Second,
-		WriteTimeout:   30 * time.Second,
-	}
+	server := web.NewServer(api.Limits, api.Handler(work, views))
 	defer func() { _ = server.Close() }()
 	watching, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -102,7 +102,7 @@ func (s *setup) ask(isNew bool) error {
 		return err
 	}
 	if s.validators < 0 || s.validators > mostPlanned || s.desk.operators < setupCommittee {
-		return fmt.Errorf("give --validators a number from 0 to %d, and --operators at least %d",
+		return cli.Usage.Errorf("give --validators a number from 0 to %d, and --operators at least %d",
 			mostPlanned, setupCommittee)
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
-var errNoStoreURL = errors.New("a store must be a URL such as postgres://USER@HOST:5432/DATABASE; " +
+var errNoStoreURL = cli.Usage.Errorf("a store must be a URL such as postgres://USER@HOST:5432/DATABASE; " +
 	"leave it out to use the folder's pool.db")
 
 func (o *poolOptions) readOnlyFlag(cmd *cobra.Command) {

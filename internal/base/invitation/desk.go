@@ -17,7 +17,7 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"github.com/splitkey/splitkey/internal/base/web"
 )
 
 const (
@@ -32,7 +32,6 @@ type Desk struct {
 	link       Link
 	terms      Terms
 	server     *http.Server
-	strangers  strangers
 	applicants chan *Applicant
 	closed     chan struct{}
 }
@@ -57,7 +56,6 @@ func Open(listener net.Listener, address string, terms Terms) (*Desk, error) {
 	d := &Desk{
 		link:       Link{address: address, pin: pinOf(certificate.Leaf.RawSubjectPublicKeyInfo)},
 		terms:      terms,
-		strangers:  strangers{ofHost: map[string]int{}},
 		applicants: make(chan *Applicant),
 		closed:     make(chan struct{}),
 	}
@@ -66,17 +64,12 @@ func Open(listener net.Listener, address string, terms Terms) (*Desk, error) {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+termsPath, d.tellTerms)
 	routes.HandleFunc("POST "+applyPath, d.takeApplication)
-	d.server = &http.Server{
-		Handler:        d.onlyInvited(routes),
-		ConnContext:    d.strangers.enter,
-		ConnState:      d.strangers.follow,
-		ReadTimeout:    patience,
-		MaxHeaderBytes: 4 << 10,
-		ErrorLog:       log.New(io.Discard, "", 0), // a port scanner is no news
-	}
+	limits := web.Limits{Strangers: maxCallers / 2, HeaderBytes: 4 << 10, BodyBytes: maxRecord, Read: patience}
+	d.server = web.NewServer(limits, d.onlyInvited(routes))
+	d.server.ErrorLog = log.New(io.Discard, "", 0) // a port scanner is no news
 	d.server.SetKeepAlivesEnabled(false)
 	config := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}}
-	go func() { _ = d.server.Serve(tls.NewListener(netutil.LimitListener(listener, maxCallers), config)) }()
+	go func() { _ = d.server.Serve(tls.NewListener(listener, config)) }()
 	return d, nil
 }
 
@@ -118,7 +111,7 @@ func (d *Desk) onlyInvited(next http.Handler) http.Handler {
 			http.Error(w, "the link's end is wrong: copy the link again", http.StatusUnauthorized)
 			return
 		}
-		d.strangers.welcome(r)
+		web.Welcome(r)
 		next.ServeHTTP(w, r)
 	})
 }
@@ -130,7 +123,7 @@ func (d *Desk) tellTerms(w http.ResponseWriter, r *http.Request) {
 }
 
 func (d *Desk) takeApplication(w http.ResponseWriter, r *http.Request) {
-	record, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRecord))
+	record, err := io.ReadAll(r.Body)
 	if err != nil {
 		http.Error(w, "the operator record did not arrive whole", http.StatusBadRequest)
 		return

@@ -17,6 +17,11 @@ func Text(contents []byte) []byte {
 	return text
 }
 
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// WithNewlines ends each line of a text in LF, whether it ended in that, in CR LF or in CR.
+func WithNewlines(text string) string { return lineEnds.Replace(text) }
+
 // ReadFile is os.ReadFile for a text file.
 func ReadFile(path string) ([]byte, error) {
 	contents, err := os.ReadFile(path)

@@ -3,6 +3,7 @@ package typed
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 
@@ -15,7 +16,8 @@ var (
 	goType    = regexp.MustCompile(` (in type|into) \S+`)
 )
 
-// YAML reads a file of settings, and refuses unknown keys. An empty file sets nothing. No error shows a URL's secrets.
+// YAML reads a file of settings, and refuses unknown keys and a second document.
+// An empty file sets nothing. No error shows a URL's secrets.
 func YAML(text []byte, into any) error {
 	if yaml.Unmarshal(text, new(yaml.Node)) != nil {
 		// Between [ and ], the library takes a URL with a query or an IPv6 address only in quotes.
@@ -24,7 +26,10 @@ func YAML(text []byte, into any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	err := decoder.Decode(into)
-	if err == nil || errors.Is(err, io.EOF) {
+	for err == nil {
+		err = refuseDocument(decoder)
+	}
+	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	words := err.Error()
@@ -32,6 +37,15 @@ func YAML(text []byte, into any) error {
 		words = goType.ReplaceAllString(words, "")
 	}
 	return errors.New(anyURL.ReplaceAllStringFunc(words, Redact))
+}
+
+// refuseDocument fails unless the next document is empty. It returns io.EOF if there is none.
+func refuseDocument(decoder *yaml.Decoder) error {
+	var document yaml.Node
+	if err := decoder.Decode(&document); err != nil || document.Content[0].Tag == "!!null" {
+		return err
+	}
+	return fmt.Errorf("line %d begins a second document: remove that ---, so that all settings count", document.Line)
 }
 
 // URLs is a setting that takes a YAML list of URLs, or a text for SplitURLs.

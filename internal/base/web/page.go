@@ -1,5 +1,5 @@
-// Package web is what an operator's HTTP service and a pool's share: the pages' look and their safeguards, the check
-// of a request's host, and Prometheus's text format.
+// Package web is what an operator's HTTP service and a pool's share: a server with limits, the pages' look and their
+// safeguards, the check of a request's host, and Prometheus's text format.
 package web
 
 import (

@@ -17,7 +17,7 @@ func SameToken(given, token string) bool {
 
 // OneOf reads a parameter, and refuses a word that is not known. An empty list in its place would read as good news.
 func OneOf[T ~string](r *http.Request, name string, known []T) (T, error) {
-	word := T(r.FormValue(name))
+	word := T(r.URL.Query().Get(name))
 	if word != "" && !slices.Contains(known, word) {
 		return "", fmt.Errorf("%s must be one of %v", name, known)
 	}
@@ -26,7 +26,7 @@ func OneOf[T ~string](r *http.Request, name string, known []T) (T, error) {
 
 // Number reads a parameter that is a whole number.
 func Number(r *http.Request, name string, usual, most int) (int, error) {
-	text := r.FormValue(name)
+	text := r.URL.Query().Get(name)
 	if text == "" {
 		return usual, nil
 	}

@@ -34,7 +34,8 @@ var (
 // address says how to reach a node. All of it but the name may be secret.
 type address struct {
 	name    string // the host and port, for errors and the status
-	base    string
+	typed   string // the whole URL, less the marks
+	base    string // what a path is added to
 	query   string // goes with every request
 	headers http.Header
 	secrets []string
@@ -55,7 +56,7 @@ func parseAddress(text string) (a address, _ error) {
 			"may end in " + ClockOffMark + " or " + headersMark + "/path/to/file")
 	}
 	base, query, _ := strings.Cut(text, "?")
-	a = address{name: u.Host, base: strings.TrimRight(base, "/"), query: query, headers: http.Header{}, clockOff: clockOff}
+	a = address{name: u.Host, typed: text, base: strings.TrimRight(base, "/"), query: query, headers: http.Header{}, clockOff: clockOff}
 	if hasHeaders {
 		if a.headers, err = readHeaders(headerFile); err != nil {
 			return a, fmt.Errorf("the headers of beacon node %s: %w", a.name, err)
@@ -106,7 +107,7 @@ func readHeaders(path string) (http.Header, error) {
 		return nil, fmt.Errorf("%s holds over %d bytes, so it is no file of headers", path, maxHeaderFile)
 	}
 	headers := http.Header{}
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(typed.WithNewlines(string(text)), "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
@@ -122,17 +123,20 @@ func readHeaders(path string) (http.Header, error) {
 	return headers, nil
 }
 
-// mask blots out the secrets that a node's answer repeats.
+// mask blots out the secrets that a node's answer repeats, also where only their beginning is quoted.
 func (a address) mask(answer []byte) []byte {
+	const beginning = 8
 	masked := bytes.Clone(answer)
 	for _, secret := range a.secrets {
 		for from := 0; ; from++ {
-			at := bytes.Index(answer[from:], []byte(secret))
+			at := bytes.Index(answer[from:], []byte(secret[:min(len(secret), beginning)]))
 			if at < 0 {
 				break
 			}
 			from += at
-			copy(masked[from:], strings.Repeat("*", len(secret)))
+			for i := 0; i < len(secret) && from+i < len(answer) && answer[from+i] == secret[i]; i++ {
+				masked[from+i] = '*'
+			}
 		}
 	}
 	return masked

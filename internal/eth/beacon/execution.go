@@ -12,18 +12,35 @@ import (
 
 // Endpoint is a node's URL, read as a beacon node's is. All of it but the name may be secret.
 type Endpoint struct {
-	Name    string // the host and port
-	Host    string // as in a Description
-	URL     string
-	Headers http.Header
-	Mask    func(answer []byte) []byte // blots out the secrets that an answer repeats
+	Name string // the host and port
+	Host string // as in a Description
+	at   address
 }
 
 // ParseEndpoint reads a node's URL, and the file of headers that the URL may name. No error quotes either.
 func ParseEndpoint(text string) (Endpoint, error) {
 	a, err := parseAddress(text)
-	return Endpoint{a.name, hostOf(a.name), a.urlOf(""), a.headers, a.mask}, err
+	return Endpoint{a.name, hostOf(a.name), a}, err
 }
+
+// Post sends JSON to the URL as it was typed, and returns an answer of at most limit bytes. No error has a secret.
+func (e Endpoint) Post(ctx context.Context, client *http.Client, message []byte, limit int64) (status int, body []byte, _ error) {
+	answer, err := e.at.send(ctx, client, e.at.typed, request{body: message})
+	if err != nil {
+		return 0, nil, e.at.conceal(err)
+	}
+	defer func() { _ = answer.Body.Close() }()
+	if err = decodeBody(answer, limit); err == nil {
+		body, err = readAtMost(answer.Body, limit)
+	}
+	if err != nil {
+		return 0, nil, e.at.conceal(err)
+	}
+	return answer.StatusCode, body, nil
+}
+
+// Mask blots out the secrets that an answer repeats.
+func (e Endpoint) Mask(answer []byte) []byte { return e.at.mask(answer) }
 
 // ChainID returns the id of a network's execution chain, from the first node that is not on another network.
 // It needs no Require, and a node answers it before genesis too.

@@ -89,20 +89,8 @@ type request struct {
 // failed says which call an error belongs to.
 func (n *node) failed(r request, err error) error {
 	endpoint, _, _ := strings.Cut(r.path, "?")
-	if masked := string(n.mask([]byte(err.Error()))); masked != err.Error() { // it quotes the answer
-		err = maskedError{masked, err}
-	}
-	return fmt.Errorf("beacon node %s: %s: %w", n.name, endpoint, err)
+	return fmt.Errorf("beacon node %s: %s: %w", n.name, endpoint, n.conceal(err))
 }
-
-// maskedError is an error whose own text has a secret.
-type maskedError struct {
-	text  string
-	cause error
-}
-
-func (e maskedError) Error() string { return e.text }
-func (e maskedError) Unwrap() error { return e.cause }
 
 // refusal is an answer with a status other than success.
 type refusal struct {
@@ -151,37 +139,17 @@ func (a *timedResponse) close() {
 
 // open sends a request and returns its successful answer, which the caller closes.
 func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
-	method := http.MethodGet
-	if r.body != nil {
-		method = http.MethodPost
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	a := &timedResponse{timeout: cmp.Or(r.timeout, requestTimeout), cancel: cancel}
 	a.watchdog = time.AfterFunc(a.timeout, func() { cancel(errSilent) })
 
 	ctx = holdBackIfLate(ctx, r.done, cancel)
-	out, err := http.NewRequestWithContext(ctx, method, n.urlOf(r.path), bytes.NewReader(r.body))
-	if err == nil {
-		out.Header, out.Host = n.headers.Clone(), cmp.Or(n.headers.Get("Host"), out.Host)
-		out.Header.Set("Accept", cmp.Or(r.accept, contentJSON))
-		out.Header.Set("Accept-Encoding", "identity") // without this header, a server may choose any encoding
-		if r.body != nil {
-			out.Header.Set("Content-Type", cmp.Or(r.contentType, contentJSON))
-			out.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a kept connection that has died
-		}
-		if r.fork != "" {
-			out.Header.Set(versionHeader, r.fork)
-		}
-		for name, value := range r.headers {
-			out.Header.Set(name, value)
-		}
-		a.Response, err = n.http.Do(out) //nolint:bodyclose // closed with the answer
-	}
+	var err error
+	a.Response, err = n.send(ctx, n.http, n.urlOf(r.path), r) //nolint:bodyclose // closed with the answer
 	if err != nil && errors.Is(context.Cause(ctx), ErrTooLate) {
 		err = ErrTooLate // which need not be the node's fault
 	}
-	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		err = withURL.Err                                      // the URL may hold an access token
+	if _, isUnanswered := errors.AsType[*url.Error](err); isUnanswered {
 		relayIsSlow := passesToBuilders(r) && ctx.Err() != nil // the node answers only once its relays have
 		if !errors.Is(context.Cause(ctx), context.Canceled) && !relayIsSlow {
 			n.distrust(n.failed(r, err))
@@ -210,11 +178,7 @@ func (n *node) call(ctx context.Context, r request) ([]byte, http.Header, error)
 		return nil, nil, err
 	}
 	defer a.close()
-	limit := cmp.Or(r.limit, maxAnswer)
-	body, err := io.ReadAll(io.LimitReader(a, limit+1))
-	if int64(len(body)) > limit {
-		err = errTooLong(limit)
-	}
+	body, err := readAtMost(a, cmp.Or(r.limit, maxAnswer))
 	if err != nil {
 		return nil, nil, n.failed(r, err)
 	}

@@ -71,9 +71,14 @@ func (m Message) Check() error {
 	if err := m.Credentials.check(); err != nil {
 		return err
 	}
-	if most := mostEther[m.Credentials[0]]; m.Gwei < GweiPerEther || m.Gwei > most*GweiPerEther {
+	return CheckAmount(m.Credentials[0], m.Gwei)
+}
+
+// CheckAmount is Check for the amount alone, under credentials that begin with prefix.
+func CheckAmount(prefix byte, gwei uint64) error {
+	if most := mostEther[prefix]; gwei < GweiPerEther || gwei > most*GweiPerEther {
 		return fmt.Errorf("a deposit with credentials of type %#02x is from 1 to %d ETH, not %v",
-			m.Credentials[0], most, float64(m.Gwei)/GweiPerEther)
+			prefix, most, float64(gwei)/GweiPerEther)
 	}
 	return nil
 }

@@ -6,14 +6,11 @@
 package execution
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -190,33 +187,9 @@ func (c *Client) exchange(ctx context.Context, method string, params []any) (sta
 	if err != nil {
 		return 0, nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.endpoint.URL, bytes.NewReader(message))
-	if err != nil {
-		return 0, nil, withoutURL(err)
-	}
-	request.Header = c.endpoint.Headers.Clone()
-	request.Header.Set("Content-Type", "application/json")
-	request.Header["Idempotency-Key"] = nil // not sent; lets package http retry on a connection that the node has closed
-	response, err := c.http.Do(request)
-	if err != nil {
-		return 0, nil, withoutURL(err)
-	}
-	defer func() { _ = response.Body.Close() }()
 	limit := int64(maxAnswer)
 	if method == "eth_getLogs" || method == "eth_getBlockReceipts" {
 		limit = maxLogs
 	}
-	body, err = io.ReadAll(http.MaxBytesReader(nil, response.Body, limit))
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		err = fmt.Errorf("the answer is over the limit of %d bytes", limit)
-	}
-	return response.StatusCode, body, err
-}
-
-// withoutURL strips the URL, which may hold a secret, from an error of package http.
-func withoutURL(err error) error {
-	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return failure.Err
-	}
-	return err
+	return c.endpoint.Post(ctx, c.http, message, limit)
 }

@@ -28,6 +28,20 @@ func TestTheLimitsListExactlyTheMarkedBugs(t *testing.T) {
 	}
 }
 
+func TestTheREADMEListsTheSameBugs(t *testing.T) {
+	var inREADME []string
+	for _, line := range regexp.MustCompile(`(?m)^- .*?(?:<!-- ([\w ]+) -->)?$`).FindAllStringSubmatch(knownIssues(t, "README.md"), -1) {
+		if line[1] == "" {
+			t.Errorf("this line must end in its bugs' ids, as in `<!-- M4 M200 -->`: %s", line[0])
+		}
+		inREADME = append(inREADME, strings.Fields(line[1])...)
+	}
+	slices.Sort(inREADME)
+	if listed := slices.Sorted(slices.Values(listedBugs(t))); !slices.Equal(inREADME, listed) {
+		t.Errorf("the known issues differ:\nREADME.md      %v\ndocs/limits.md %v", inREADME, listed)
+	}
+}
+
 func TestEachListedBugHasItsEntryInTheJournal(t *testing.T) {
 	for _, id := range listedBugs(t) {
 		if !strings.HasPrefix(read(t, "journal/bugs/"+id+".md"), "# "+id+": ") {
@@ -44,14 +58,19 @@ func read(t *testing.T, file string) string {
 	return string(text)
 }
 
-// listedBugs returns the ids of the known issues. Each is a table's row that ends in a comment, as in "<!-- M4 --> |".
-func listedBugs(t *testing.T) (ids []string) {
-	_, section, found := strings.Cut(read(t, "docs/limits.md"), "\n## Known issues\n")
+// knownIssues returns that section of a document.
+func knownIssues(t *testing.T, file string) string {
+	_, section, found := strings.Cut(read(t, file), "\n## Known issues\n")
 	if !found {
-		t.Fatal("docs/limits.md has no heading \"Known issues\"")
+		t.Fatalf("%s has no heading \"Known issues\"", file)
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
-	for _, entry := range regexp.MustCompile(`(?m)^[-|] .*?(?:<!-- (\w+) --> \|)?$`).FindAllStringSubmatch(section, -1) {
+	return section
+}
+
+// listedBugs returns the ids of the known issues. Each is a table's row that ends in a comment, as in "<!-- M4 --> |".
+func listedBugs(t *testing.T) (ids []string) {
+	for _, entry := range regexp.MustCompile(`(?m)^[-|] .*?(?:<!-- (\w+) --> \|)?$`).FindAllStringSubmatch(knownIssues(t, "docs/limits.md"), -1) {
 		switch id := entry[1]; {
 		case strings.HasPrefix(entry[0], "| What happens |"):
 		case id == "" || slices.Contains(ids, id):

@@ -22,7 +22,7 @@ func routes(op Operator) *http.ServeMux {
 	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { web.Reply(w, op.Observe().overview()) })
 	get("/v1/reasons", func(w http.ResponseWriter, _ *http.Request) { web.Reply(w, tracker.Catalogue) })
 	get(dutiesPath, func(w http.ResponseWriter, r *http.Request) {
-		slot, validator := r.FormValue("slot"), r.FormValue("validator")
+		slot, validator := r.URL.Query().Get("slot"), r.URL.Query().Get("validator")
 		inSlot, slotOK := matcher(slot)
 		ofValidator, validatorOK := matcher(validator)
 		if !slotOK || !validatorOK {
@@ -34,7 +34,7 @@ func routes(op Operator) *http.ServeMux {
 		}))
 	})
 	get(canStopPath, func(w http.ResponseWriter, r *http.Request) {
-		absence, err := time.ParseDuration(r.FormValue("for"))
+		absence, err := time.ParseDuration(r.URL.Query().Get("for"))
 		if err != nil || absence <= 0 {
 			http.Error(w, "say how long the operator would be away, such as for=90s", http.StatusBadRequest)
 			return

@@ -36,6 +36,9 @@ var ErrUnplaced = errors.New("nothing was changed, " +
 	"since no beacon node has confirmed the operator's clock since its start; see `splitkey status`, " +
 	"and vouch once that is fixed")
 
+// portLimits are tight, since the port has no password and belongs to the process that signs. No request has a body.
+var portLimits = web.Limits{Strangers: 64, HeaderBytes: 16 << 10, Read: 10 * time.Second, Write: 10 * time.Second}
+
 // Server is the running service.
 type Server struct {
 	over        sockets.Network
@@ -63,11 +66,7 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 		return op.CheckReach(r.Context()), nil
 	})))
 	s.routes = mux
-	s.http = &http.Server{
-		Handler:      http.HandlerFunc(s.serve),
-		ReadTimeout:  10 * time.Second,
-		WriteTimeout: 10 * time.Second,
-	}
+	s.http = web.NewServer(portLimits, http.HandlerFunc(s.serve))
 	s.answerTo(address, hosts)
 	if err := s.listen(address); err != nil {
 		return nil, err
@@ -84,6 +83,7 @@ func (s *Server) command(do func(*http.Request) (answer any, err error)) http.Ha
 			http.Error(w, "wrong token", http.StatusUnauthorized)
 			return
 		}
+		web.Welcome(r)
 		answer, err := do(r)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)

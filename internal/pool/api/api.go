@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -41,6 +42,9 @@ var routes = map[string]route{
 	"GET /v1/delegations":        Config.listDelegations,
 }
 
+// Limits are those of the service's port.
+var Limits = web.Limits{Strangers: 128, HeaderBytes: 64 << 10, BodyBytes: mostBodyBytes, Read: 10 * time.Second, Write: 30 * time.Second}
+
 // Handler returns the service. It passes all other requests on to the views, which have a token of their own.
 func Handler(cfg Config, views http.Handler) http.Handler {
 	mux := http.NewServeMux()
@@ -71,6 +75,7 @@ func (cfg Config) authorise(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		return Unauthorized.errorf("give the token of --api-token-file as a bearer token")
 	}
+	web.Welcome(r)
 	return nil
 }
 

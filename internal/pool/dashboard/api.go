@@ -102,7 +102,7 @@ func matcher(r *http.Request) (func(*watch.Validator) bool, error) {
 		return nil, err
 	}
 	isOperator := func(m watch.Member) bool { return m.ID == cluster.OperatorID(operator) }
-	id := strings.ToLower(r.FormValue("id"))
+	id := strings.ToLower(r.URL.Query().Get("id"))
 	return func(v *watch.Validator) bool {
 		return (signing == "" || v.Signing == signing) &&
 			(status == "" || v.Status == status) &&

@@ -88,6 +88,7 @@ func (cfg Config) onlyWithToken(next http.Handler) http.Handler {
 			http.Error(w, "Give the token as a bearer token, or as the password of any user.", http.StatusUnauthorized)
 			return
 		}
+		web.Welcome(r)
 		next.ServeHTTP(w, r)
 	})
 }

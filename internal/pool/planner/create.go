@@ -60,15 +60,19 @@ func (p Pool) Plan(committees [][]cluster.OperatorID, options ValidatorOptions, 
 	return order, err
 }
 
+// Prefix returns the first byte of the validators' withdrawal credentials.
+func (o ValidatorOptions) Prefix() byte {
+	if o.Compounding {
+		return deposit.Compounding
+	}
+	return deposit.Execution
+}
+
 // Terms returns the order for no validators with some options.
 func (p Pool) Terms(options ValidatorOptions) (order mandate.Create, err error) {
-	prefix := byte(deposit.Execution)
-	if options.Compounding {
-		prefix = deposit.Compounding
-	}
 	order = mandate.Create{Scheme: mandate.SchemeBLS, Own: options.OwnPolicy}
 	order.Gwei = cmp.Or(options.Gwei, deposit.EtherToActivate*deposit.GweiPerEther)
-	order.Credentials, err = deposit.NewCredentials(prefix, cmp.Or(options.Withdrawal, p.Log.Definition.Withdrawal))
+	order.Credentials, err = deposit.NewCredentials(options.Prefix(), cmp.Or(options.Withdrawal, p.Log.Definition.Withdrawal))
 	return order, err
 }
 

@@ -80,7 +80,7 @@ func Compare(file io.Reader, present []Row) (Difference, error) {
 	for i := range present {
 		c.present[present[i].Key] = &present[i]
 	}
-	if err := c.findHeader([]byte(lineEnds.Replace(string(typed.Text(data))))); err != nil {
+	if err := c.findHeader([]byte(typed.WithNewlines(string(typed.Text(data))))); err != nil {
 		return Difference{}, err
 	}
 	c.readRows()
@@ -89,8 +89,6 @@ func Compare(file io.Reader, present []Row) (Difference, error) {
 	}
 	return c.Difference, nil
 }
-
-var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 type comparison struct {
 	Difference
@@ -228,7 +226,7 @@ func (c *comparison) compareRow(line int, cells []string) {
 
 // compareCell never changes or refuses what a listing shows, although a flag may have set what a file could not.
 func (c *comparison) compareCell(line int, present Row, column Column, cell string) {
-	tidy := func(text string) string { return strings.TrimSpace(lineEnds.Replace(text)) }
+	tidy := func(text string) string { return strings.TrimSpace(typed.WithNewlines(text)) }
 	listed, given := present.Text(column), tidy(csvtext.Unmark(strings.TrimSpace(cell)))
 	// Some spreadsheets drop the apostrophe that marks text.
 	if given == tidy(listed) || tidy(cell) == tidy(listed) || present.HasLeft && column != Customer {
