@@ -30,11 +30,12 @@ func search(t *testing.T, name string, bounds rules, want string) {
 
 func TestTheRulesHold(t *testing.T) {
 	for name, r := range map[string]rules{
-		"two slots":               {epochs: 2, sources: 1, slots: 2, vouches: true, generations: true},
-		"vouches and generations": {vouches: true, generations: true},
-		"signing limits":          {handover: true},
-		"a member with no keeper": {bare: 1},
-		"a member with a TPM":     {tpm: true, plain: 2},
+		"two slots":                {epochs: 2, sources: 1, slots: 2, vouches: true, generations: true},
+		"vouches and generations":  {vouches: true, generations: true},
+		"signing limits":           {handover: true},
+		"a member with no keeper":  {bare: 1},
+		"a member with a TPM":      {tpm: true, plain: 2},
+		"a member that fails over": {epochs: 2, sources: 1, slots: 2, failovers: true, tpm: true, bare: 2},
 	} {
 		search(t, name, r, safe)
 	}
@@ -43,6 +44,7 @@ func TestTheRulesHold(t *testing.T) {
 	}
 	for name, r := range map[string]rules{
 		"two epochs of two slots":     {slots: 2, vouches: true, generations: true},
+		"a failover, in two epochs":   {failovers: true, tpm: true, plain: 2},
 		"three epochs":                {epochs: 4, sources: 3},
 		"limits, vouches":             {handover: true, vouches: true, generations: true},
 		"all with TPMs":               {tpm: true},
@@ -58,7 +60,11 @@ func TestTheRulesHold(t *testing.T) {
 func TestEachWeakeningSlashesAndEachGoalIsReached(t *testing.T) {
 	oneEpoch := func(f flaw, plain int) rules { return rules{flaw: f, epochs: 2, sources: 1, slots: 2, plain: plain} }
 	for want, controls := range map[string][]rules{
-		doubleVote: {oneEpoch(diskFirst, 2), oneEpoch(ownsDoubt, 0), oneEpoch(noStartSlot, 0)},
+		doubleVote: {
+			oneEpoch(diskFirst, 2), oneEpoch(ownsDoubt, 0), oneEpoch(noStartSlot, 0),
+			{flaw: outlivesWorker, epochs: 2, sources: 1, slots: 2, failovers: true, bare: 2},
+			{flaw: twinKeepsTPM, epochs: 2, sources: 1, slots: 2, failovers: true, tpm: true, bare: 2},
+		},
 		surroundVote: {
 			{flaw: outlivesStop, plain: 2}, {flaw: rolledBack, plain: 2}, {flaw: noStamp}, {flaw: noDoubt},
 			{flaw: believesUnused}, {flaw: earlyReports}, {flaw: oldAdoption}, {flaw: earlyProof, lag: 1, bare: 2},

@@ -18,6 +18,8 @@ const (
 	skipTPM        flaw = "the TPM keeps an older stamp"
 	noPin          flaw = "a member plans away from its TPM"
 	ownGeneration  flaw = "a plan of another generation counts as none"
+	outlivesWorker flaw = "the stamp outlives a worker that was given up"
+	twinKeepsTPM   flaw = "the TPM takes a stamp from before a twin"
 
 	goalEdge  flaw = "all sign the latest source after proven starts with no plan"
 	goalSpell flaw = "all sign an older source after proven starts with no plan"
@@ -50,7 +52,7 @@ func (r *rules) lowestFor(x image) int8 {
 // keeping is a member's part in the keeper's rules.
 type keeping struct {
 	kept    [2]image // by place
-	saved   image    // for the controls: the stamp in a snapshot, or on the other machine
+	saved   image    // for the controls: the stamp in a snapshot, in the first keeper, or on the other machine
 	adopted uint32   // by epoch and source, the plans that any image has adopted. The stamp does not cover these
 	keeps   bool     // this member has a keeper
 	plain   bool     // as in rules
@@ -105,6 +107,9 @@ func (r *rules) keeperSteps(m *member, c int8, try attempt) {
 		try("has a snapshot taken", none, func(n *member) { n.saved = n.kept[inKeeper] })
 		try("starts from that snapshot", none, func(n *member) { r.start(n, c, none); n.kept[inKeeper] = n.saved })
 	}
+	if r.failovers && !m.plain {
+		r.failoverSteps(m, c, try)
+	}
 	for place, disk := range m.kept {
 		if disk.epoch == 0 || place == inTPM && m.away {
 			continue
@@ -113,6 +118,26 @@ func (r *rules) keeperSteps(m *member, c int8, try attempt) {
 			disk = firstDisk
 		}
 		r.provenStarts(m, c, disk, try)
+	}
+}
+
+// failoverSteps start a copy of the folder on the same machine, while the first keeper lives on. That keeper's worker
+// hangs, is missing, or runs idle as a twin. By the rules it forgets its stamp, so only the controls save one.
+func (r *rules) failoverSteps(m *member, c int8, try attempt) {
+	oneOf(m.in[c/r.slots%2].written, func(p plan) {
+		try("starts as a copy, beside its first keeper", p, func(n *member) {
+			if r.flaw == outlivesWorker || r.flaw == twinKeepsTPM {
+				n.saved = n.kept[inKeeper]
+			}
+			r.start(n, c, p)
+			n.kept[inKeeper] = image{}
+		})
+	})
+	if r.flaw != twinKeepsTPM {
+		try("starts under its first keeper", none, func(n *member) { r.start(n, c, none); n.kept[inKeeper] = n.saved })
+	}
+	if r.tpm {
+		try("has its idle twin stop", none, func(n *member) { n.kept[inTPM] = n.saved })
 	}
 }
 

@@ -33,8 +33,8 @@ type rules struct {
 	bare                   int  // honest members with no keeper
 	plain                  int  // honest members with no TPM, no second machine and no snapshot
 
-	tpm, handover, vouches, generations bool
-	flaw                                flaw
+	tpm, handover, vouches, generations, failovers bool
+	flaw                                           flaw
 }
 
 func (r *rules) honest() int { return 2*r.f + 1 }

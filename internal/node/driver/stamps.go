@@ -18,6 +18,8 @@ type Stamps interface {
 	Place(doubt duty.Epoch)
 	BearOut()
 	Forget()
+	NoteTwin()
+	Waiting(now time.Duration)
 	Expect(now, due time.Duration)
 }
 

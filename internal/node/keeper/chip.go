@@ -49,10 +49,12 @@ func decodeStamp(c tpm.Contents) (_ stamp, found bool) {
 
 // chip decides when a TPM is written.
 type chip struct {
-	tpm     TPM
-	current func() (_ stamp, known bool)
-	failure atomic.Pointer[error] // of the last use
-	chores  chan struct{}
+	tpm       TPM
+	current   func() (_ stamp, known bool)
+	noteTwin  func()
+	failure   atomic.Pointer[error] // of the last use
+	owesBlank atomic.Bool           // what it holds is from before a twin
+	chores    chan struct{}
 
 	mu        sync.Mutex    // held while the TPM works
 	holds     *tpm.Contents // nil unless we know
@@ -60,8 +62,8 @@ type chip struct {
 	owesStamp bool // it was left blank for the rest of a burst, or until there is a stamp for it
 }
 
-func newChip(cell TPM, current func() (stamp, bool)) *chip {
-	return &chip{tpm: cell, current: current, chores: make(chan struct{}, 1)}
+func newChip(cell TPM, current func() (stamp, bool), noteTwin func()) *chip {
+	return &chip{tpm: cell, current: current, noteTwin: noteTwin, chores: make(chan struct{}, 1)}
 }
 
 func (c *chip) fault() error {
@@ -91,10 +93,34 @@ func (c *chip) hold(contents tpm.Contents) error {
 	return c.note(contents, c.tpm.Write(contents))
 }
 
+// refresh reads the cell before each use, since a copy of the folder on this machine has the same cell.
+// It blanks the cell if a twin has run.
+func (c *chip) refresh() error {
+	before := c.holds
+	if err := c.note(c.tpm.Read()); err != nil {
+		return err
+	}
+	if before != nil && *before != *c.holds {
+		c.noteTwin()
+	}
+	if !c.owesBlank.Load() {
+		return nil
+	}
+	err := c.hold(tpm.Contents{})
+	c.owesBlank.Store(err != nil)
+	return err
+}
+
+// blankSoon never waits.
+func (c *chip) blankSoon() {
+	c.owesBlank.Store(true)
+	wait.Signal(c.chores)
+}
+
 func (c *chip) read() (_ stamp, found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.note(c.tpm.Read()) != nil {
+	if c.refresh() != nil {
 		return stamp{}, false
 	}
 	return decodeStamp(*c.holds)
@@ -104,6 +130,9 @@ func (c *chip) read() (_ stamp, found bool) {
 func (c *chip) beforePlans(standsStill bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err := c.refresh(); err != nil {
+		return err
+	}
 	inBurst := time.Since(c.lastPlans) < burstPause
 	c.lastPlans = time.Now()
 	s, known := c.current()
@@ -133,7 +162,7 @@ func (c *chip) run(ctx context.Context) {
 func (c *chip) doChores() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.holds == nil && c.note(c.tpm.Read()) != nil || !c.owesStamp {
+	if c.refresh() != nil || !c.owesStamp {
 		return
 	}
 	if time.Since(c.lastPlans) < burstPause {
@@ -146,6 +175,9 @@ func (c *chip) doChores() {
 func (c *chip) leave() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err := c.refresh(); err != nil {
+		return err
+	}
 	s, known := c.current()
 	if !known {
 		return nil

@@ -9,10 +9,12 @@
 //   - A start that is not proven stamps its own epoch as the doubt epoch.
 //   - The keeper's stamp is forgotten at any sign of a snapshot: a stall of the keeper, a step or a gain of the clock,
 //     a node's jump or veto, a block from the future, or a twin. There is then none until the worker has gone through a start.
-//     A stall of the worker alone is a start too, but keeps the stamp for a minute.
+//   - It is also forgotten when the operator may have been given up: after a minute in which no worker has run, and when
+//     a worker dies overdue. A shorter stall of the worker alone is a start too, but keeps the stamp.
 //   - A TPM may hold the stamp too. Before each plan is written, the TPM is up to date or blank. To spare its flash, it
 //     holds a stamp only while the source stands still, and after a stop. It takes a new doubt epoch only once a
-//     committee has agreed on a vote since the start.
+//     committee has agreed on a vote since the start. A twin takes the stamp from the TPM too. The TPM is read before each
+//     use, and contents that we did not write show a twin.
 //   - The operator record names the TPM. Where that TPM is out of reach, the operator writes no plan.
 //
 // model/keeper searches these rules, and slashes a validator with any one of them weakened.

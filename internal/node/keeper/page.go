@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/splitkey/splitkey/internal/core/slashing"
@@ -26,6 +27,24 @@ type Page struct {
 	era    atomic.Uint64
 	doubt  atomic.Uint64
 	digest [4]atomic.Uint64
+
+	// A worker of v0.3.0 writes none of the rest, and a keeper of v0.3.0 reads none.
+	lastDue atomic.Int64 // as due, but it outlives the worker
+	waiting atomic.Int64 // when the worker last looked at its clocks while it waited for its first beacon node
+	watched atomic.Bool  // the keeper ends the stamp of a worker that is missing, or that has died overdue
+}
+
+// heardUntil returns the time up to which a worker is known to have run, or 0.
+func (p *Page) heardUntil() time.Duration {
+	return time.Duration(max(p.due.Load(), p.lastDue.Load(), p.waiting.Load()))
+}
+
+// standInForKeeper ends the stamp after an absence of over a limit, if the keeper is of v0.3.0 and would not.
+// Such a keeper lives on after an upgrade by `splitkey restart`. Call it only before this worker's first proof.
+func (p *Page) standInForKeeper(now, limit time.Duration) {
+	if heard := p.heardUntil(); !p.watched.Load() && heard != 0 && now-heard > limit {
+		p.era.Store(noEra)
+	}
 }
 
 // noEra marks a page with no stamp.

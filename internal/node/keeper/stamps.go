@@ -34,6 +34,7 @@ type Stamps struct {
 	known    bool       // the stamp's doubt epoch holds
 	placed   bool       // and the last start has been placed with it
 	borneOut bool       // the doubt epoch rests on more than our own clocks, so the TPM may keep it
+	twinned  bool       // another process has run since the last start, so no place may have our stamp
 	era      uint64     // in which we stamp for the keeper; noEra from a sign of a snapshot until the next start
 }
 
@@ -41,7 +42,7 @@ type Stamps struct {
 func NewStamps(store *slashing.Store, identity ed25519.PrivateKey, link *Link, tpm TPM) *Stamps {
 	s := &Stamps{link: link}
 	if tpm != nil {
-		s.chip = newChip(tpm, s.current)
+		s.chip = newChip(tpm, s.current, s.NoteTwin)
 	}
 	s.stamp.digest = store.StampWith(s, digestKey(identity))
 	return s
@@ -71,7 +72,7 @@ func derive(identity ed25519.PrivateKey, purpose string) [32]byte {
 func (s *Stamps) current() (_ stamp, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.stamp, s.known && s.borneOut
+	return s.stamp, s.known && s.borneOut && !s.twinned
 }
 
 // change makes a change, and brings the keeper's page up to date with it.
@@ -81,7 +82,7 @@ func (s *Stamps) change(do func()) {
 	do()
 	switch {
 	case s.link == nil:
-	case s.known:
+	case s.known && !s.twinned:
 		s.link.Page.write(s.era, s.stamp)
 	default:
 		s.link.Page.write(noEra, stamp{})
@@ -118,8 +119,8 @@ func (s *Stamps) Prove(ctx context.Context) (keeper, tpm recovery.Match) {
 		if s.link != nil {
 			keeper = s.match(s.link.Page.read(era))
 		}
-		tpm = s.match(inTPM, inTPMFound)
-		s.borneOut = tpm.Matches
+		tpm = s.match(inTPM, inTPMFound && !s.twinned)
+		s.borneOut, s.twinned = tpm.Matches, false
 	})
 	return keeper, tpm
 }
@@ -160,6 +161,21 @@ func (s *Stamps) Forget() {
 	})
 }
 
+// NoteTwin takes the stamp from the keeper and from the TPM until the next start. The twin may have plans that we lack.
+func (s *Stamps) NoteTwin() {
+	s.change(func() { s.twinned = true })
+	if s.chip != nil {
+		s.chip.blankSoon()
+	}
+}
+
+// Waiting says that the worker runs, and still waits for its first beacon node. The time is on the monotonic clock.
+func (s *Stamps) Waiting(now time.Duration) {
+	if s.link != nil {
+		s.link.Page.waiting.Store(int64(now))
+	}
+}
+
 // Expect says when the worker next looks at its clocks, so that the keeper may sleep until then.
 // Both times are on the monotonic clock.
 func (s *Stamps) Expect(now, due time.Duration) {
@@ -167,6 +183,7 @@ func (s *Stamps) Expect(now, due time.Duration) {
 		return
 	}
 	s.link.Page.due.Store(int64(due))
+	s.link.Page.lastDue.Store(int64(due))
 	if grace := s.alarmAt - due; grace < leastGrace || grace > mostGrace {
 		s.alarmAt = due + mostGrace - leastGrace
 		s.link.SetAlarm(s.alarmAt - now)
@@ -185,7 +202,7 @@ type Status struct {
 func (s *Stamps) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := Status{Keeper: s.link != nil, Stamped: s.known && s.era != noEra, TPM: s.chip != nil}
+	status := Status{Keeper: s.link != nil, Stamped: s.known && !s.twinned && s.era != noEra, TPM: s.chip != nil}
 	if s.chip != nil {
 		if err := s.chip.fault(); err != nil {
 			status.TPMFault = err.Error()

@@ -81,7 +81,7 @@ func (m *machine) reboot() {
 
 // start ends the worker, and opens the next one's store on a copy of an image.
 func (m *machine) start(image *memdisk.Disk) {
-	m.watch.TakeOver()
+	m.watch.TakeOver(false)
 	m.disk = image.Durable()
 	store, err := slashing.Open(m.disk, slashing.Owner{})
 	if err != nil {
@@ -151,7 +151,7 @@ func TestOnlyADiskWithEveryPlanIsProven(t *testing.T) {
 	m.guard.Adopt(validator(1), slashing.Plan{Slot: 56, Source: 4}) // which is never committed
 	for range 2 {                                                   // the first of these workers is never placed
 		m.start(m.disk)
-		m.ticks(time.Hour)
+		m.ticks(25 * time.Second)
 		m.expect(matchSince(3), noMatch)
 	}
 	current := m.disk
@@ -221,7 +221,7 @@ func TestTheKeeperForgetsAtEachSignOfASnapshot(t *testing.T) {
 		"it drifts for two hours":        {func(m *machine) { m.creeps(&m.slewed, keeper.Tick/2000, 28_800) }, true},
 		"the clock is put back":          {func(m *machine) { m.set -= time.Minute }, false},
 		"the worker sees a sign":         {func(m *machine) { m.Forget() }, false},
-		"it stalls while it has no work": {func(m *machine) { m.Expect(0, time.Minute); m.watch.TakeOver(); m.mono += 2 * time.Second }, false},
+		"it stalls while it has no work": {func(m *machine) { m.Expect(0, time.Minute); m.watch.TakeOver(false); m.mono += 2 * time.Second }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := booted(t, nil)
@@ -233,6 +233,7 @@ func TestTheKeeperForgetsAtEachSignOfASnapshot(t *testing.T) {
 			}
 			m.expect(noMatch, noMatch)
 			m.expect(noMatch, noMatch)
+			m.Expect(m.mono, m.mono+time.Second) // as the driver does before each Place
 			m.Place(6)
 			m.start(m.disk)
 			m.expect(matchSince(6), noMatch)

@@ -19,9 +19,9 @@ const (
 	largestStep = 2 * recovery.LargestSkew
 	// A healthy wall clock keeps pace with the monotonic clock to one part in driftParts.
 	driftParts = 2000
-	// longestHang is how late a worker may be, and keep the stamp. A person or a failover may take a worker that hangs
-	// for dead, and run the operator elsewhere meanwhile. Our disk then lacks that process's plans.
-	longestHang = time.Minute
+	// longestAbsence is how long the stamp lasts while no worker runs. A person or a failover may give up an operator whose
+	// worker hangs, is missing or keeps dying, and run it elsewhere meanwhile. Our disk then lacks that process's plans.
+	longestAbsence = time.Minute
 )
 
 // Clocks returns the monotonic clock that the workers use, and how far the wall clock has parted from it since a fixed
@@ -47,7 +47,7 @@ type Watch struct {
 	mu                sync.Mutex
 	mono, set, parted time.Duration // at the last look
 	gained            time.Duration // by the wall clock, beyond any healthy drift
-	hungAt            time.Duration // the worker's due time in its last long hang
+	absentSince       time.Duration // when the last long absence began
 	era               uint64
 }
 
@@ -55,12 +55,13 @@ type Watch struct {
 func NewWatch(page *Page, clocks Clocks) *Watch {
 	w := &Watch{page: page, clocks: clocks, era: noEra + 1}
 	w.mono, w.set, w.parted = clocks()
+	page.watched.Store(true)
 	return w
 }
 
 // Look reads the clocks, and returns the era in which a stamp counts. Call it whenever the alarm rings, and for each
 // answer. A new era begins if the wall clock was set, or if neither process has looked for over a second when one was due to.
-// One also begins in each long hang of the worker.
+// One also begins in each long absence of the worker.
 //
 // Small gains add up. A time service may slew a resumed snapshot's clock until no beacon node has a veto, and a worker that
 // starts only then would see no sign of it.
@@ -70,21 +71,34 @@ func (w *Watch) Look() (era uint64) {
 	mono, set, parted := w.clocks()
 	due := time.Duration(w.page.due.Load())
 	unwatched := mono - max(w.mono, due)
-	hangs := due != 0 && due != w.hungAt && mono-due > longestHang
-	if hangs {
-		w.hungAt = due // once, or the stamp of the start that follows would be lost too
+	heard := w.page.heardUntil()
+	absent := heard != 0 && heard != w.absentSince && mono-heard > longestAbsence
+	if absent {
+		w.absentSince = heard // once, or the stamp of the start that follows would be lost too
 	}
 	w.gained = max(0, w.gained+parted-w.parted-(mono-w.mono)/driftParts)
-	if hangs || unwatched > recovery.StallLimit || (set-w.set).Abs() > largestStep || w.gained > largestStep {
-		w.era++
-		w.gained = 0
+	if absent || unwatched > recovery.StallLimit || (set-w.set).Abs() > largestStep || w.gained > largestStep {
+		w.forget()
 	}
 	w.mono, w.set, w.parted = mono, set, parted
 	return w.era
 }
 
 // TakeOver says that the worker has ended. From now on the alarm must ring at each Tick.
-func (w *Watch) TakeOver() {
+//
+// A new era begins if the worker has died overdue: whoever has killed it had given it up.
+// One that has asked for its successor may take its time to close the folder.
+func (w *Watch) TakeOver(askedTo bool) {
 	w.Look()
-	w.page.due.Store(0)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	due := time.Duration(max(w.page.due.Swap(0), w.page.waiting.Swap(0)))
+	if !askedTo && due != 0 && w.mono-due > recovery.StallLimit {
+		w.forget()
+	}
+}
+
+func (w *Watch) forget() {
+	w.era++
+	w.gained = 0
 }

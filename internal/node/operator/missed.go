@@ -19,7 +19,7 @@ func (o *operator) keepPeersTold(ctx context.Context) {
 	for pause := o.config.pace(); wait.Sleep(ctx, pause); {
 		observed := o.observeFitness()
 		if observed.RunsTwice() {
-			o.stamps.Forget() // the twin writes plans that our disk lacks
+			o.stamps.NoteTwin() // the twin writes plans that our disk lacks
 		}
 		fitness := observed.Fitness()
 		if !fitness.Sound || o.links.WaitingDials() > manyDials {
