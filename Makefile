@@ -61,7 +61,7 @@ SWEEPS := $(call tests-named,$(sweep-names))
 
 # These run a pool's commands one after another, on a chain that keeps real time. `make commands` runs them.
 command-names := APoolsCommandsCanBeRepeated APoolsCommandKeepsWhat APoolIsToldWhatItsCommandsLeave AStopReleasesAKeyForAnotherPool \
-	OneKeystoreIsNotImportedIntoTwoPools
+	OneKeystoreIsNotImportedIntoTwoPools AnExitsDraftKeepsItsFlags
 COMMANDS := $(call tests-named,$(command-names))
 
 # These packages run whole operators or key managers in virtual time, in hundreds of tests that each take a second or so.

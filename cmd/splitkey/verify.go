@@ -29,6 +29,8 @@ type verifiedResult struct {
 	Word       anchor.Word    `json:"word"`
 	Lacking    int            `json:"lacking_certificates"`
 	Deposits   int            `json:"deposits"`
+	// Left has the keys of those deposits whose validators have left the pool.
+	Left cli.List[tbls.PublicKey] `json:"left"`
 }
 
 func verifyCommand() *cobra.Command {
@@ -75,10 +77,14 @@ you know.`,
 				return fmt.Errorf("%s: %w", path, err)
 			}
 		}
+		left := leftAmong(state, seen)
+		for _, key := range left {
+			cli.Say(cmd, "WARNING: %v has left the pool, so its deposit must not be sent any more.", key)
+		}
 		cli.Return(cmd, verifiedResult{
 			PoolResult: cli.ResultOfPool(file.Definition), Addresses: state.WithdrawalAddresses(),
 			Validators: len(file.Validators), Operators: len(state.Operators), Records: state.Records, Word: state.Word,
-			Lacking: file.Lacks(state), Deposits: len(seen),
+			Lacking: file.Lacks(state), Deposits: len(seen), Left: left,
 		})
 		return nil
 	}
@@ -101,27 +107,28 @@ func verifyDeposits(
 	if len(deposits) == 0 {
 		return errors.New("it holds no deposit")
 	}
-	unused := map[tbls.PublicKey]*manifest.Certificate{}
-	for _, v := range file.Validators {
-		unused[v.PublicKey] = v
+	certified := map[tbls.PublicKey]*manifest.Sharing{}
+	for v := range state.Like((*poolstate.Validator).HasLeft) { // the file no longer has their certificates
+		certified[v.PublicKey] = &manifest.Sharing{ValidatorID: v.ValidatorID, PublicKey: v.PublicKey, ValidatorParameters: v.ValidatorParameters}
+	}
+	for _, c := range file.Validators {
+		certified[c.PublicKey] = &c.Sharing
 	}
 	var addresses []string
+	inFile := map[tbls.PublicKey]bool{}
 	for _, d := range deposits {
-		v, listed := unused[d.PublicKey]
-		if !listed {
+		v := certified[d.PublicKey]
+		if v == nil || inFile[d.PublicKey] {
 			return fmt.Errorf("%v is not in the cluster file, or has two deposits", d.PublicKey)
 		}
-		topUp := mandate.TopUp{ValidatorID: v.ValidatorID, Key: mandate.BLS(v.PublicKey), Credentials: d.Credentials, Gwei: d.Gwei}
-		isMandated := d.Message == v.Deposit() || state.AllowsTopUp(topUp)
-		if !isMandated || d.GenesisForkVersion != file.Definition.Network.GenesisForkVersion {
-			return fmt.Errorf("the deposit of %v has other credentials, "+
-				"another amount or another network than its members signed for", d.PublicKey)
+		if err := checkMandated(v, state.Validator(v.ValidatorID), d, file.Definition.Network); err != nil {
+			return err
 		}
 		if seen[d.Message] {
 			return fmt.Errorf("an earlier file has the same deposit of %v: sending both costs it twice", d.PublicKey)
 		}
 		seen[d.Message] = true
-		delete(unused, d.PublicKey)
+		inFile[d.PublicKey] = true
 		addresses = append(addresses, d.Credentials.Address().String())
 	}
 	verify := func(i int) error { return deposits[i].Verify() }
@@ -132,4 +139,35 @@ func verifyDeposits(
 	cli.Say(cmd, "The deposit data is valid: %s, with withdrawals to %s.",
 		cli.Counted(len(deposits), "deposit"), strings.Join(slices.Compact(addresses), " and "))
 	return nil
+}
+
+// checkMandated fails unless a deposit is a validator's first, or a top-up that the guardian has ordered.
+func checkMandated(v *manifest.Sharing, logged *poolstate.Validator, d deposit.Data, network duty.Network) error {
+	topUp := mandate.TopUp{ValidatorID: v.ValidatorID, Key: mandate.BLS(v.PublicKey), Credentials: d.Credentials, Gwei: d.Gwei}
+	isFirst, isTopUp := d.Message == v.Deposit(), logged != nil && !logged.GivenUp && slices.Contains(logged.TopUps, topUp)
+	if !isFirst && !isTopUp || d.GenesisForkVersion != network.GenesisForkVersion {
+		return fmt.Errorf("the deposit of %v has other credentials, "+
+			"another amount or another network than its members signed for", d.PublicKey)
+	}
+	if isTopUp || logged == nil {
+		return nil
+	}
+	if err := logged.CheckFirstDeposit(); err != nil {
+		return fmt.Errorf("do not send the deposit of %v: %w", d.PublicKey, err)
+	}
+	return nil
+}
+
+// leftAmong returns the keys of those deposits whose validators were freed or stopped.
+func leftAmong(state *poolstate.State, deposits map[deposit.Message]bool) (left []tbls.PublicKey) {
+	keys := map[tbls.PublicKey]bool{}
+	for d := range deposits {
+		keys[d.PublicKey] = true
+	}
+	for v := range state.Like((*poolstate.Validator).HasLeft) {
+		if keys[v.PublicKey] {
+			left = append(left, v.PublicKey)
+		}
+	}
+	return left
 }

@@ -46,9 +46,9 @@ An exit by --first-index is void if its validator gets another index, and can en
 		o.mayBeBehind = len(*keys) > 0
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if len(*keys) == 0 {
-				return p.exitAll(ctx, options)
+				return options.noteInDraft(p.exitAll(ctx, options), true)
 			}
-			return p.exit(ctx, *keys, options, nil)
+			return options.noteInDraft(p.exit(ctx, *keys, options, nil), false)
 		})
 	}
 	return cmd
@@ -90,6 +90,7 @@ type exitOptions struct {
 	early      bool // the exits name firstIndex and those after it, and not the chain's indices
 	firstIndex uint64
 	yes        bool
+	send       bool // `pool apply` sends the exits, whatever their draft says
 }
 
 func exitFlags(cmd *cobra.Command) *exitOptions {
@@ -109,7 +110,7 @@ func exitFlags(cmd *cobra.Command) *exitOptions {
 
 // check asks before exits are sent. No keys stands for all validators.
 func (options *exitOptions) check(cmd *cobra.Command, keys []tbls.PublicKey) error {
-	options.early = cmd.Flags().Changed("first-index")
+	options.early = options.early || cmd.Flags().Changed("first-index")
 	saves := options.files.named()
 	switch {
 	case !saves && (cmd.Flags().Changed("save") || cmd.Flags().Changed("save-each")):

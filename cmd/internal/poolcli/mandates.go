@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -77,12 +77,15 @@ func (o *poolOptions) saveIfUnsigned(err error) error {
 	}
 	if _, statErr := os.Stat(path); statErr == nil {
 		// It may hold signatures that took days to gather.
-		code := cli.Conflict
-		if hasMandates(path, unsigned.File.Mandates) {
+		code, advice := cli.Conflict, "go on with that file, or name another with --draft"
+		earlier, unread := mandatefile.Load(path)
+		switch {
+		case unread != nil || !reflect.DeepEqual(earlier.Exits, unsigned.File.Exits):
+			advice = "it is for something else, so name another with --draft"
+		case slices.EqualFunc(earlier.Mandates, unsigned.File.Mandates, func(a, b mandate.Mandate) bool { return a.Digest() == b.Digest() }):
 			code = cli.Unsigned
 		}
-		return code.WrapFile(fmt.Errorf("%w. %s exists already, and was left as it is: "+
-			"go on with that file, or name another with --draft", err, path), path)
+		return code.WrapFile(fmt.Errorf("%w. %s exists already, and was left as it is: %s", err, path, advice), path)
 	}
 	if saveErr := manifest.Save(path, unsigned.File); saveErr != nil {
 		return errors.Join(err, saveErr)
@@ -90,12 +93,6 @@ func (o *poolOptions) saveIfUnsigned(err error) error {
 	return cli.Unsigned.WrapFile(fmt.Errorf("%w. Run this again with --guardian, or:\n"+
 		"  1. on each guardian's machine:  splitkey pool sign %s --guardian FILE\n"+
 		"  2. here, with the signed file:  splitkey pool apply %[2]s", err, path), path)
-}
-
-// hasMandates reports whether a file has just these mandates, whoever has signed them.
-func hasMandates(path string, mandates []mandate.Mandate) bool {
-	file, err := mandatefile.Load(path)
-	return err == nil && slices.EqualFunc(file.Mandates, mandates, func(a, b mandate.Mandate) bool { return a.Digest() == b.Digest() })
 }
 
 type signResult struct {
@@ -175,12 +172,18 @@ func applyCommand(o *poolOptions) *cobra.Command {
 		Short: "Put signed mandates in force, and carry them out",
 		Long: `Send mandates that "pool sign" has signed to the pool's log, and carry out what they order.
 An open stop is left for "pool stop".
+Exits are sent or saved as "pool exit" was told when it drafted them, unless a flag here says otherwise.
 This signs nothing in the file, even with --guardian: only "pool sign" shows what a file orders.
 A file can be applied any number of times: each mandate is carried out once.
 A file is stale once another mandate has entered the log since its draft. Then run the first command again.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	exits := exitFlags(cmd)
+	// Sends the exits of a draft that does not say so. Off, since an exit cannot be undone. Turn it on for a draft of
+	// v0.3.0 whose exits you mean to send. It gains no speed: journal/bugs/L650.md.
+	cmd.Flags().BoolVar(&exits.send, "send", false, "send the exits, although their draft was made to save them, or by v0.3.0")
+	cmd.MarkFlagsMutuallyExclusive("send", "save")
+	cmd.MarkFlagsMutuallyExclusive("send", "save-each")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := mandatefile.Load(args[0])
@@ -191,7 +194,7 @@ A file is stale once another mandate has entered the log since its draft. Then r
 			return o.applyCeremonies(cmd, file.Mandates)
 		}
 		if file.Mandates[0].Exit != nil {
-			return o.applyExits(cmd, file.Mandates, exits)
+			return o.applyExits(cmd, file, exits)
 		}
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
 			return p.apply(ctx, file)
@@ -199,22 +202,6 @@ A file is stale once another mandate has entered the log since its draft. Then r
 	}
 	cli.Returns[exitsResult](cmd)
 	return cmd
-}
-
-func (o *poolOptions) applyExits(cmd *cobra.Command, mandates []mandate.Mandate, options *exitOptions) error {
-	var keys []tbls.PublicKey
-	for _, m := range mandates {
-		for _, named := range m.Exit.Validators {
-			keys = append(keys, named.Key.BLS)
-		}
-	}
-	if err := options.check(cmd, keys); err != nil {
-		return err
-	}
-	o.mayBeBehind = true
-	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-		return p.exit(ctx, keys, options, mandates)
-	})
 }
 
 func (p openPool) apply(ctx context.Context, file *mandatefile.File) error {

@@ -30,7 +30,18 @@ type File struct {
 	// Notices has a record for each notice, with the signatures so far, under the seal of the last signer. So the
 	// guardian can replace a hot key that is lost or stolen.
 	Notices []Sealed `codec:"4,sealed_notices"`
+	// Exits says what becomes of signed exits. It is nil for other orders, and in a draft of v0.3.0.
+	Exits   *ExitUse `codec:"100,exits"`
 	Unknown codec.Unknown
+}
+
+// ExitUse has the flags of the command that drafted some exits. With no path, the exits are to be sent.
+type ExitUse struct {
+	File       string `codec:"1,file"`        // the absolute path of `--save`
+	Folder     string `codec:"2,folder"`      // the absolute path of `--save-each`
+	Early      bool   `codec:"3,early"`       // `--first-index` was given
+	FirstIndex uint64 `codec:"4,first_index"` // its value
+	All        bool   `codec:"5,all"`         // the keys were not named, so their order says nothing of their indices
 }
 
 // Sealed is a record that anybody may send.

@@ -48,6 +48,19 @@ func (t *Terms) CheckDeposit(definition *manifest.PoolDefinition, credentials de
 	return deposit.Message{Credentials: credentials, Gwei: gwei}.Check()
 }
 
+// CheckFirstDeposit returns why a validator must get no first deposit. The pool, the members and `splitkey verify` ask it.
+func (v *Validator) CheckFirstDeposit() error {
+	switch {
+	case v.Imported():
+		return errors.New("an imported key takes no first deposit")
+	case v.GivenUp:
+		return errors.New("the pool has given it up")
+	case v.Halted:
+		return ErrHalted
+	}
+	return nil
+}
+
 // allowTopUp holds a generated key to the address of its first deposit. The chain takes the credentials of whichever
 // deposit comes first, so a signature on any other address could steal the stake. The type of the credentials may
 // differ, since the address can change that on the chain.

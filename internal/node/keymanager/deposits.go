@@ -32,8 +32,9 @@ func (pc *poolConnection) signDeposits(requests []keyapi.SwitchRequest) ([][]byt
 			return nil, errors.New("an imported key takes no first deposit")
 		case !held.FullyHeld() && (slices.Contains(r.Receipts, manifest.Signature{}) || held.CheckReceipts(r.Receipts) != nil):
 			return nil, errors.New("not every member has signed that it holds its share")
-		case pc.log.Head.Validator(held.ValidatorID).GivenUp:
-			return nil, errors.New("the pool has given it up")
+		}
+		if err := pc.log.Head.Validator(held.ValidatorID).CheckFirstDeposit(); err != nil {
+			return nil, err
 		}
 		return signPartial(held.Share, held.Deposit().SigningRoot(c.Record.Network.GenesisForkVersion)), nil
 	})

@@ -25,6 +25,7 @@ type Beacon interface {
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 	Accounts(context.Context, []duty.ValidatorIndex, ...beacon.ValidatorStatus) ([]beacon.Account, error)
 	Withdrawn(context.Context, []tbls.PublicKey) ([]tbls.PublicKey, error)
+	QueuedDeposits(context.Context) (map[tbls.PublicKey]bool, error)
 	PQRegistrations(context.Context) ([]beacon.PQRegistration, error)
 }
 

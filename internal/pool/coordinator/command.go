@@ -17,7 +17,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
-	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/keyjob"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/sender"
@@ -264,51 +263,6 @@ func (c *command) linked(plan func() ([]mandate.Order, error)) ([]mandate.Order,
 			return orders, err
 		}
 	}
-}
-
-func (c *command) notes() (*folder.Notes, error) {
-	if c.folder.ReadOnly() {
-		return c.folder.NotesBy(c.State().HotKey.Key)
-	}
-	return c.folder.Notes()
-}
-
-func (c *command) openLedger() error {
-	if c.ledger != nil {
-		return nil
-	}
-	notes, err := c.notes()
-	if err == nil {
-		c.ledger, err = deposits.OpenLedger(c.folder, notes)
-	}
-	return err
-}
-
-// withoutDeposit returns those of some validators that are generated keys, and whose deposit we have not written.
-// It reads the files of deposits only if the notes leave that open.
-func (c *command) withoutDeposit(validators []*validator) ([]*validator, error) {
-	validators = filter(validators, func(v *validator) bool { return !v.Imported() && v.HasSeats() })
-	if len(validators) == 0 {
-		return nil, nil
-	}
-	notes, err := c.notes()
-	if err != nil {
-		return nil, err
-	}
-	validators = filter(validators, func(v *validator) bool { return !notes.HasDeposit(v.PublicKey) && c.mayFund(v) })
-	if len(validators) == 0 {
-		return nil, nil
-	}
-	if err := c.openLedger(); err != nil {
-		return nil, err
-	}
-	return filter(validators, func(v *validator) bool { return c.isUnwritten(v, c.keys[v.ValidatorID]) }), nil
-}
-
-// isUnwritten takes the validator's survey, or nil. A row with no seal may be from an earlier hot key. It counts once
-// the members have found the key on the chain.
-func (c *command) isUnwritten(v *validator, k *survey.Key) bool {
-	return !c.ledger.Written(v.PublicKey) && (!c.ledger.MayBeWritten(v.PublicKey) || k == nil || !k.IsOnChain())
 }
 
 func keysOf(validators []*validator) (keys []tbls.PublicKey) {

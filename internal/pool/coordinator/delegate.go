@@ -145,11 +145,19 @@ func (p *Pool) OwnDelegation() *poolstate.Delegated {
 	return nil
 }
 
+// usableDelegation is OwnDelegation, unless the command's orders are to be the guardian's.
+func (p *Pool) usableDelegation() *poolstate.Delegated {
+	if len(p.guardians) > 0 || p.ForGuardian {
+		return nil
+	}
+	return p.OwnDelegation()
+}
+
 // draft returns the mandates for some orders, or nil for none. With no guardian key at hand, the folder's delegated key
 // signs a creation or an exit. What its delegation does not allow becomes a draft for the guardian.
 func (p *Pool) draft(orders ...mandate.Order) (*mandatefile.File, error) {
-	d := p.OwnDelegation()
-	if d == nil || len(p.guardians) > 0 || p.ForGuardian || len(orders) != 1 || orders[0].Create == nil && orders[0].Exit == nil {
+	d := p.usableDelegation()
+	if d == nil || len(orders) != 1 || orders[0].Create == nil && orders[0].Exit == nil {
 		return p.draftForGuardian(orders...)
 	}
 	file, err := p.draftDelegated(d.Key.Ed25519, orders[0])

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -25,30 +24,13 @@ const registryLimit = 1 << 40
 func (p *Pool) SignEarlyExits(
 	ctx context.Context, keys []tbls.PublicKey, first duty.ValidatorIndex, mandates []mandate.Mandate,
 ) ([]deposits.Exit, *report.Outcome, error) {
-	places := map[tbls.PublicKey]int{}
-	for i, key := range keys {
-		places[key] = i
-	}
-	if len(keys) == 0 || len(places) < len(keys) {
+	if len(keys) == 0 || len(placesOf(keys)) < len(keys) {
 		return nil, nil, errors.New("name each key once, in the order of the deposits")
 	}
 	if first >= registryLimit {
 		return nil, nil, fmt.Errorf("no validator can get the index %d", first)
 	}
-	c, validators, err := p.beginExiting(ctx, keys)
-	if err != nil {
-		return nil, nil, err
-	}
-	slices.SortFunc(validators, func(a, b *validator) int { return places[a.PublicKey] - places[b.PublicKey] })
-	if mandates == nil {
-		mandates, err = c.mandateExits(validators)
-	} else {
-		err = p.checkExitMandates(mandates)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return c.signExits(validators, mandates, &first)
+	return p.signExits(ctx, keys, mandates, &first)
 }
 
 // expectedStates numbers some keys from an index on. It fails if the chain shows already that an exit would be void.

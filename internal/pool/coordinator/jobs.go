@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -79,12 +80,14 @@ func (c *command) signDeposits(jobs []*keyjob.Job) error {
 	for _, j := range filter(jobs, func(j *keyjob.Job) bool { return j.Err == nil && j.Phase == keyjob.Done }) {
 		done[j.ValidatorID], validatorIDs = j, append(validatorIDs, j.ValidatorID)
 	}
-	validators, err := c.withoutDeposit(c.current(validatorIDs))
+	validators, err := c.unwritten(c.current(validatorIDs))
 	if err != nil {
 		return err
 	}
+	isMadeNow := func(v *validator) bool { return done[v.ValidatorID].MadeNow() }
+	earlier, unseen := c.unstaked(slices.DeleteFunc(slices.Clone(validators), isMadeNow))
 	var all []*deposits.First
-	for _, v := range validators {
+	for _, v := range slices.Concat(earlier, filter(validators, isMadeNow)) {
 		if j := done[v.ValidatorID]; len(j.Holders) == len(j.Certificate.Members) && j.AllReceipts() != nil {
 			all = append(all, &deposits.First{Certificate: j.Certificate, Receipts: j.AllReceipts()})
 		} else {
@@ -98,7 +101,9 @@ func (c *command) signDeposits(jobs []*keyjob.Job) error {
 		switch {
 		case first.Err == nil:
 			sharing := c.State().Validator(j.ValidatorID).Generations[0].Sharing
-			c.deposits[j] = &deposits.Signed{Data: first.Data, ValidatorID: j.ValidatorID, FirstSharing: sharing, MadeNow: j.MadeNow()}
+			c.deposits[j] = &deposits.Signed{
+				Data: first.Data, ValidatorID: j.ValidatorID, FirstSharing: sharing, MadeNow: j.MadeNow(), Unstaked: unseen == nil,
+			}
 		case j.Generation == 0:
 			j.Err = fmt.Errorf("it has no deposit yet, since %w", first.Err)
 		default:

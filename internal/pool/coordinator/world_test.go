@@ -264,3 +264,5 @@ func (w *world) Withdrawn(_ context.Context, keys []tbls.PublicKey) ([]tbls.Publ
 }
 
 func (*world) PQRegistrations(context.Context) ([]beacon.PQRegistration, error) { return nil, nil }
+
+func (*world) QueuedDeposits(context.Context) (map[tbls.PublicKey]bool, error) { return nil, nil }

@@ -151,6 +151,7 @@ type Signed struct {
 	ValidatorID  manifest.Digest
 	FirstSharing manifest.Digest
 	MadeNow      bool // this command has made the key, so its deposit cannot have been sent
+	Unstaked     bool // a beacon node has just shown that the chain has no deposit of the key
 }
 
 // Write writes deposits, and names the files in the outcome. No batch is ever extended or written again, because its
@@ -172,7 +173,7 @@ func (l *Ledger) Write(signed []Signed, outcome *report.Outcome) (err error) {
 	for i := range signed {
 		s := &signed[i]
 		sharings = append(sharings, s.FirstSharing)
-		if s.MadeNow || l.notes.Planned(s.ValidatorID) && dealtHere[s.FirstSharing] {
+		if s.MadeNow || s.Unstaked && l.notes.Planned(s.ValidatorID) && dealtHere[s.FirstSharing] {
 			ours = append(ours, s)
 			outcome.Resumed = outcome.Resumed || !s.MadeNow
 		} else {

@@ -1,0 +1,67 @@
+package released_test
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/released"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+)
+
+// unfunded is a beacon node on whose chain no deposit was sent.
+type unfunded struct{ coordinator.Beacon }
+
+func (unfunded) Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error) {
+	return map[tbls.PublicKey]beacon.ValidatorState{}, nil
+}
+
+func TestAHaltedKeyGetsNoDeposit(t *testing.T) {
+	t.Parallel()
+	revive(t, released.Commits[1], func(r *revival) {
+		r.haltAndStop()
+		defer r.startForAWhile(released.Operators...)()
+		time.Sleep(2 * epoch)
+		halted, sound := r.Seen.Validators[0].PublicKey, r.Seen.Validators[1].PublicKey
+		expectHalt := func(what string, said any) {
+			if !strings.Contains(fmt.Sprint(said), poolstate.ErrHalted.Error()) {
+				r.Errorf("%s gives %v, want a refusal for the halt", what, said)
+			}
+		}
+		_, _, err := r.pool.TopUp(r.ctx, []tbls.PublicKey{halted}, deposit.GweiPerEther)
+		expectHalt("a top-up", err)
+
+		certificates, err := r.pool.Validators()
+		r.must(err)
+		first, conns := &deposits.First{Certificate: certificates[0]}, r.pool.Caller().Connect(r.ctx, nil)
+		deposits.SignFirst(conns, r.pool.Definition().Network, []*deposits.First{first})
+		conns.Close()
+		expectHalt("a request to the members", first.Faults)
+
+		r.must(errors.Join(r.pool.Close(), os.RemoveAll(r.Path("pool", folder.DepositsDir)), os.Remove(r.Path("pool", "pool.db"))))
+		r.pool, err = coordinator.Open(r.Path("pool"), released.Password)
+		r.must(err)
+		r.connect()
+		r.pool.Beacon = unfunded{r.pool.Beacon}
+		outcome, err := r.pool.Create(r.ctx)
+		r.must(err)
+		r.must(outcome.Err())
+		written, err := os.ReadFile(outcome.Recovered[0])
+		r.must(err)
+		has := func(key tbls.PublicKey) bool { return strings.Contains(string(written), hex.EncodeToString(key[:])) }
+		if has(halted) || !has(sound) {
+			r.Errorf("the halted key has a deposit: %v; a sound one has: %v", has(halted), has(sound))
+		}
+	})
+}
