@@ -18,6 +18,8 @@ type imports struct {
 	counts      int8 // the highest count of the claim
 	lyingNode   bool // a command's node may call any claim final
 	firstIsDead bool // the operators of the first pool are gone, so nothing is dealt there
+	// beforeClaims has the key in the first pool already, with no claim. Its owner repeats that import before any other.
+	beforeClaims bool
 
 	noClaim        bool
 	claimOnHead    bool // a command deals once the head has its claim
@@ -29,6 +31,8 @@ type imports struct {
 	noVoidClaim    bool // a stop needs an import before it
 	reusesClaim    bool // the fold takes an import for a claim that it has stopped
 	twoImports     bool // the fold takes a further import as a first one, as a forked log does
+
+	repeatClaimsNothing bool // an import claims no key that its pool has already
 }
 
 const (
@@ -59,12 +63,19 @@ type importState struct {
 	wasFinal    uint8 // the claims that have ever been final, which a stale node can show
 	wasSeen     uint8 // the counts that any node can have shown
 	certified   uint8 // stops
+	repeated    bool  // an import from before claims was run again, and has ended
 	// Transactions that have been signed.
 	claims, entries, stops uint8
 	releases               uint8 // by count
 }
 
-func (imports) start() importState { return importState{wasSeen: 1} }
+func (m imports) start() importState {
+	var first ledger
+	if m.beforeClaims {
+		first.imported = bit(1, 1)
+	}
+	return importState{final: first, head: first, wasSeen: 1}
+}
 
 func (m imports) eachClaim(do func(cell)) {
 	for holder := int8(1); holder <= pools; holder++ {
@@ -96,6 +107,12 @@ func (m imports) steps(s importState, take func(importState, label)) {
 // commandSteps has all that the owner's commands do under one claim.
 func (m imports) commandSteps(s importState, c cell, step stepper[importState]) {
 	mine := c.bit()
+	if m.beforeClaims && !s.repeated {
+		if c.holder != 1 {
+			return
+		}
+		step(func(s *importState) { s.repeated = s.wasFinal&mine != 0 || m.repeatClaimsNothing }, "the repeated import ends")
+	}
 	if s.wasSeen&(1<<(c.count-1)) != 0 {
 		step(func(s *importState) { s.claims |= mine }, "a command signs claim %d for pool %d", c.count, c.holder)
 	}

@@ -59,6 +59,12 @@ var planted = map[string]string{
 	"publicCell":     "claim-by-the-public-key",
 	"noVoidClaim":    "claim-unused-has-no-stop",
 
+	// Rival imports.
+	"repeatClaimsNothing": "claim-not-for-an-old-import",
+	"passesOnOldReading":  "import-check-on-an-old-reading",
+	"unreadLogIsEmpty":    "import-takes-an-unread-log-for-empty",
+	"passesUnderMandate":  "import-check-ignores-a-mandate",
+
 	// Watermarks.
 	"anySource":     "vote-with-any-source",
 	"lowSource":     "watermark-with-a-low-source",
@@ -140,6 +146,7 @@ var planted = map[string]string{
 // settings are the switches that weaken no rule.
 var settings = []string{
 	"thief", "expires", "fastFinality", "wantsStalls", "merges", "migrates", "safetyOnly", "lyingNode", "firstIsDead", "stolen",
+	"beforeClaims",
 	"noCommand",
 }
 
@@ -148,7 +155,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, lineages{}} {
+	for _, m := range []any{world{}, imports{}, rivals{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

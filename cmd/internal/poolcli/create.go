@@ -164,6 +164,7 @@ func discardCommand(o *poolOptions) *cobra.Command {
 		Long: `Give up the planned validators.
 Withdraw every mandate to create, import, reshare or stop that has no switch in the log yet.
 Give up each new key that a lost share or a silent member leaves with no deposit.
+An import that has its switch stays, and signs: if one is unfinished, the command names it and fails.
 No share is erased. Only what the log has takes the guardian.`,
 		Args: cobra.NoArgs,
 	}
@@ -180,7 +181,7 @@ No share is erased. Only what the log has takes the guardian.`,
 				cli.Return(cmd, discardResult{count})
 				cli.Say(cmd, "Gave up what was planned for %s.", cli.Counted(count, "validator"))
 			}
-			return err
+			return errors.Join(err, p.checkKeptImports())
 		})
 	}
 	cli.Returns[discardResult](cmd)

@@ -3,6 +3,7 @@ package poolcli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -72,6 +73,7 @@ until ` + "`splitkey pool stop`" + ` has released it here.
 			if err := cmp.Or(markStuckClaims(keys, *stuck), p.Folder().CheckKeystores(keystores, publicKeysOf(keys))); err != nil {
 				return err
 			}
+			cmd.PrintErrln("If this command is interrupted, finish it or use `splitkey pool stop` before any other client runs these keys.")
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
 			defer p.returnImported(keys, outcome)
 			return p.report(outcome, err, func(validators string) {
@@ -91,6 +93,23 @@ until ` + "`splitkey pool stop`" + ` has released it here.
 	}
 	cli.Returns[importResult](cmd)
 	return cmd
+}
+
+// checkKeptImports follows a discard. An owner who takes an import for undone goes back to the old client, so it tells of
+// every import that stays, and fails for one that was interrupted after its switch.
+func (p openPool) checkKeptImports() error {
+	const advice = "take a key back with `splitkey pool stop`, which says when another client may start"
+	kept, unfinished, err := p.KeptImports()
+	if len(unfinished) > 0 {
+		named := unfinished[:min(len(unfinished), mostListed)]
+		return errors.Join(err, cli.Incomplete.Errorf("DO NOT RUN THESE KEYS ELSEWHERE: the import of %s cannot be given up, "+
+			"since operators have the shares and will sign. Finish it with `splitkey pool resume`, or %s. Among them are %v",
+			cli.Counted(len(unfinished), "validator"), advice, named))
+	}
+	if len(kept) > 0 {
+		cli.Say(p.cmd, "WARNING: The pool keeps %s, and signs for each. Only %s.", cli.Counted(len(kept), "imported key"), advice)
+	}
+	return err
 }
 
 // markStuckClaims marks the keys that the file of --risk-slashing lists, if there is one.

@@ -76,11 +76,22 @@ func (e Env) CheckFreshHead(pool manifest.Digest) error {
 
 // CheckNoOtherPoolHas fails if the log of another pool than this one shows that a key's owner has imported it there.
 // Such a key would get two committees, and neither's doppelganger check would see the other's.
+// It also fails while we have no fresh head of such a log, which may then have any key.
 func (e Env) CheckNoOtherPoolHas(pool manifest.Digest, key tbls.PublicKey) error {
 	for _, other := range e.Logs.Pools() {
-		if log := e.Logs.Head(other); other != pool && log != nil && log.ProvesImportOf(key) {
+		if other == pool {
+			continue
+		}
+		unread := e.CheckFreshHead(other)
+		switch log := e.Logs.Head(other); {
+		case log == nil:
+			return errors.New("we are still loading another pool's log, and cannot tell whether that pool has this key: try again")
+		case log.ProvesImportOf(key):
 			return fmt.Errorf("this key is imported into the pool %q too: stop it there with `splitkey pool stop`",
 				log.Definition.Name)
+		case unread != nil:
+			return fmt.Errorf("we cannot tell whether the pool %q has this key, until we read its log or stop serving it: %w",
+				log.Definition.Name, unread)
 		}
 	}
 	return nil

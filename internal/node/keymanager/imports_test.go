@@ -152,9 +152,17 @@ func TestNoCheckPassesBesideAnotherImport(t *testing.T) {
 		do     func(*pool, *dealt)
 		passes bool
 	}{
-		"control":        {func(*pool, *dealt) {}, true},
-		"a later import": {func(p *pool, d *dealt) { p.logImport(d.whole, duty.Watermark{}, 2, 3, 4, 5) }, false},
-		"no log":         {func(p *pool, _ *dealt) { p.stopServing(1) }, false},
+		"control":                  {func(*pool, *dealt) {}, true},
+		"a later import":           {func(p *pool, d *dealt) { p.logImport(d.whole, duty.Watermark{}, 2, 3, 4, 5) }, false},
+		"no log":                   {func(p *pool, _ *dealt) { p.stopServing(1) }, false},
+		"a later import's mandate": {func(p *pool, d *dealt) { p.orderImport(d.whole, 1, 2, 3, 4) }, false},
+		"a later import past an old head": {func(p *pool, d *dealt) {
+			p.setNodes(func(n *node) { n.headedAt = p.epoch() - 1 }, 1)
+			p.logImport(d.whole, duty.Watermark{}, 2, 3, 4, 5)
+		}, false},
+		"another pool's unread log": {func(p *pool, _ *dealt) {
+			p.secondPoolOf(p.op[1]).setNodes(func(n *node) { n.headedAt = 1 }, 1)
+		}, false},
 		"another pool's import": {func(p *pool, d *dealt) {
 			p.secondPoolOf(p.op[1]).moveAlone(testpool.Import(d.PublicKey, []id{11, 12, 13, 14}), d.whole)
 		}, false},
@@ -184,6 +192,14 @@ func TestNoMemberStoresAShareOfAKeyThatAnotherOfItsPoolsHas(t *testing.T) {
 		p.log(d)
 		p.stop(1)
 		p.refused("imported into the pool", refusal(other.tryDeal(other.session(d.ValidatorID, nil), whole)))
+	})
+}
+
+func TestNoMemberStoresAnImportWhileAnotherPoolsLogIsUnread(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		whole := newSecret()
+		p.secondPoolOf(p.op[1]).setNodes(func(n *node) { n.headedAt = 1 }, 1)
+		p.refused(`whether the pool "second" has this key`, refusal(p.tryDeal(p.orderImport(whole, 1, 2, 3, 4), whole)))
 	})
 }
 

@@ -19,7 +19,7 @@ type claiming struct {
 }
 
 // planClaims comes before an import's mandate, and refuses the whole import if another pool has claimed one of its keys.
-// A key that the final log has already needs no claim: it has one, or is from before claims.
+// A key that the pool has from before claims gets one too, since the whole key is at hand only now.
 func (c *command) planClaims(all []importing) (claiming, error) {
 	var secrets []*tbls.SecretKey
 	for _, key := range all {
@@ -36,7 +36,9 @@ func (c *command) planClaims(all []importing) (claiming, error) {
 			return plan, fmt.Errorf("validator %v: %w, so nothing was imported. Take it back there with `splitkey pool stop`, "+
 				"which releases the claim. Only if that pool is lost for good, see --risk-slashing", k.Public, claims.ErrTaken)
 		}
-		if isStuck || c.FinalState().Validator(all[i].validatorID).Newest() == nil {
+		// Only a switch shows that our claim is final.
+		first := c.FinalState().Validator(all[i].validatorID).Generation(0)
+		if isStuck || first == nil || first.OfOldLog() || !k.Ours() {
 			plan.keys = append(plan.keys, k)
 		}
 	}
@@ -62,7 +64,11 @@ func (c *command) takeClaims(plan claiming) (map[tbls.PublicKey]error, error) {
 	lost := map[tbls.PublicKey]error{}
 	for _, k := range plan.keys {
 		if !k.Ours() {
-			lost[k.Public] = fmt.Errorf("%w. It was not dealt here: withdraw its mandate with `splitkey pool discard`", claims.ErrTaken)
+			advice := "It was not dealt here: withdraw its mandate with `splitkey pool discard`"
+			if c.State().Validator(manifest.ImportID(k.Public)).Newest() != nil {
+				advice = "This pool has it already: run `splitkey pool stop` in one of the two at once"
+			}
+			lost[k.Public] = fmt.Errorf("%w. %s", claims.ErrTaken, advice)
 		}
 	}
 	return lost, c.sender.Land(c.ctx) // a reorg may have dropped the mandate meanwhile

@@ -286,15 +286,21 @@ func TestTheOwnersWordCoversNoLaterClaim(t *testing.T) {
 }
 
 // A released claim stands for a key from before there were claims.
-func TestAKeyThatIsImportedAlreadyGetsNoClaim(t *testing.T) {
+func TestAKeyThatIsImportedAlreadyGetsAClaim(t *testing.T) {
 	withRival(t, func(r rivals) {
 		r.done(r.importInto(r.Context(), r.pool))
 		r.write(anchor.Claim{Count: 2})
 		r.pass(4)
+		r.done(r.importInto(r.Context(), r.pool))
+		r.equal("the claim after a plain repeat", r.claim(), claimOf(r.pool, 3))
+		r.refused(isTaken, errorOf(r.importInto(r.Context(), r.other)))
+
+		r.write(anchor.Claim{Count: 4})
+		r.pass(4)
 		r.keys[0].History = duty.Watermark{Source: r.epoch() + 5, Target: r.epoch() + 6}
 		must(r.importInto(r.Context(), r.pool))
 		r.equal("generations", r.pool.FinalState().Validator(r.validatorID()).NextGeneration(), 2)
-		r.equal("the claim", r.claim(), anchor.Claim{Count: 2})
+		r.equal("the claim", r.claim(), claimOf(r.pool, 5))
 	})
 }
 

@@ -1,0 +1,17 @@
+package chainlog
+
+import "testing"
+
+func TestRivalImports(t *testing.T) {
+	expect(t, "the rules", rivals{}, holds)
+	expect(t, "a withdrawal", rivals{}, passesAfterWithdrawal)
+	expect(t, "passesOnOldReading", rivals{passesOnOldReading: true}, yieldsToRival)
+	expect(t, "unreadLogIsEmpty", rivals{unreadLogIsEmpty: true}, yieldsToRival)
+	expect(t, "passesUnderMandate", rivals{passesUnderMandate: true}, yieldsToRival)
+}
+
+func TestAnImportFromBeforeClaims(t *testing.T) {
+	expect(t, "the rules", imports{counts: 5, beforeClaims: true}, holds)
+	expect(t, "another pool", imports{counts: 5, beforeClaims: true}, importedAgain)
+	expect(t, "repeatClaimsNothing", imports{counts: 5, beforeClaims: true, repeatClaimsNothing: true}, oneCommittee)
+}
