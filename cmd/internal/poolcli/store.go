@@ -70,7 +70,7 @@ func sayNothingIsLogged(err error) error {
 func (p openPool) sayWhatIsSent(failure error) {
 	switch {
 	case failure == nil:
-	case p.HasSent() && (p.Folder().Store.Failed() || errors.Is(failure, context.Canceled)):
+	case p.HasUnsettled(), p.HasSent() && (p.Folder().Store.Failed() || errors.Is(failure, context.Canceled)):
 		cli.Say(p.cmd, "This command has sent transactions, which MAY BE IN THE LOG, or may yet enter it. "+
 			"Run it again, and it goes on from there.")
 	case p.Folder().Store.Failed():

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"strings"
 
@@ -28,6 +29,11 @@ func (c *Client) Nonce(ctx context.Context, account duty.Address) (uint64, error
 	return c.quantity(ctx, "eth_getTransactionCount", account, "latest")
 }
 
+// NonceAt is Nonce as of a recent block of the node's present chain.
+func (c *Client) NonceAt(ctx context.Context, account duty.Address, block uint64) (uint64, error) {
+	return c.quantity(ctx, "eth_getTransactionCount", account, Quantity(block))
+}
+
 // PendingNonce is Nonce with the transactions that wait at the node.
 func (c *Client) PendingNonce(ctx context.Context, account duty.Address) (uint64, error) {
 	return c.quantity(ctx, "eth_getTransactionCount", account, "pending")
@@ -43,6 +49,14 @@ func (c *Client) EstimateGas(ctx context.Context, from duty.Address, call anchor
 	message := NewMessage(call)
 	message.From = from
 	return c.quantity(ctx, "eth_estimateGas", message)
+}
+
+// EstimateFundedGas is EstimateGas as if the sender had ether. Not every node takes such an override of the state.
+func (c *Client) EstimateFundedGas(ctx context.Context, from duty.Address, call anchor.Call) (uint64, error) {
+	message := NewMessage(call)
+	message.From = from
+	override := map[string]any{from.String(): map[string]any{"balance": Quantity(math.MaxUint64)}}
+	return c.quantity(ctx, "eth_estimateGas", message, "latest", override)
 }
 
 func (c *Client) quantity(ctx context.Context, method string, params ...any) (uint64, error) {
@@ -92,16 +106,6 @@ func (c *Client) Receipt(ctx context.Context, transaction duty.Root) (r Receipt,
 		return r, false, nil
 	}
 	return r, err == nil, err
-}
-
-// Transactions returns the ids of the transactions in a block of the node's present chain.
-func (c *Client) Transactions(ctx context.Context, block uint64) ([]duty.Root, error) {
-	var b struct{ Transactions []duty.Root }
-	err := c.call(ctx, &b, "eth_getBlockByNumber", Quantity(block), false)
-	if err == nil && b.Transactions == nil {
-		err = c.failed("eth_getBlockByNumber", errors.New("the block lacks its list of transactions"))
-	}
-	return b.Transactions, err
 }
 
 // RequestFee returns what the contract of EIP-7002 or EIP-7251 asks for a request now, in wei.

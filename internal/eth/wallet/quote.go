@@ -28,16 +28,28 @@ type Quote struct {
 	Balance  *big.Int
 }
 
-// Check returns an error if the account cannot pay.
+// Check returns an error if the account cannot pay. It asks for a quarter more than is needed now, rounded up, since the
+// gas and its price change before the next try.
 func (q Quote) Check() error {
-	if q.Balance.Cmp(q.Needed) < 0 {
-		return fmt.Errorf("account %v holds %s ETH, and needs %s ETH: send it the difference", q.Account, Ether(q.Balance), Ether(q.Needed))
+	if q.Balance.Cmp(q.Needed) >= 0 {
+		return nil
 	}
-	return nil
+	unit := big.NewInt(1000 * Gwei)
+	asked := new(big.Int).Rsh(q.Needed, 2)
+	asked.Add(asked, q.Needed).Add(asked, unit).Div(asked, unit).Mul(asked, unit)
+	return fmt.Errorf("account %v holds %s ETH, and needs %s ETH: send it the difference", q.Account, Ether(q.Balance), Ether(asked))
 }
 
 // Quote returns what some calls would cost now, if this wallet sent them. It sends nothing.
-func (w *Wallet) Quote(ctx context.Context, calls ...anchor.Call) (Quote, error) {
+func (w *Wallet) Quote(ctx context.Context, calls ...anchor.Call) (q Quote, _ error) {
+	err := w.onAnyNode(ctx, func() (err error) {
+		q, err = w.quote(ctx, calls)
+		return err
+	})
+	return q, err
+}
+
+func (w *Wallet) quote(ctx context.Context, calls []anchor.Call) (Quote, error) {
 	q := Quote{Account: w.Address(), Likely: new(big.Int), Needed: new(big.Int)}
 	fees, price, err := w.fees(ctx)
 	if err != nil {
@@ -60,7 +72,8 @@ func (w *Wallet) Quote(ctx context.Context, calls ...anchor.Call) (Quote, error)
 }
 
 // estimate returns the gas of a call. A node refuses to estimate for an account that cannot pay the call's value.
-// The zero address can, on public networks, and neither contract looks at its sender.
+// So it is then told to assume a balance. If it cannot, the zero address has one on public networks, and neither
+// contract looks at its sender.
 func (w *Wallet) estimate(ctx context.Context, call anchor.Call) (uint64, error) {
 	// A call to an address with no code would succeed, and do nothing.
 	if deployed, err := w.node.HasCode(ctx, call.To); err != nil {
@@ -70,7 +83,9 @@ func (w *Wallet) estimate(ctx context.Context, call anchor.Call) (uint64, error)
 	}
 	gas, err := w.node.EstimateGas(ctx, w.Address(), call)
 	if refused(err) {
-		if anonymous, failure := w.node.EstimateGas(ctx, duty.Address{}, call); failure == nil {
+		if funded, failure := w.node.EstimateFundedGas(ctx, w.Address(), call); failure == nil {
+			gas, err = funded, nil
+		} else if anonymous, failure := w.node.EstimateGas(ctx, duty.Address{}, call); failure == nil {
 			gas, err = anonymous, nil
 		}
 	}

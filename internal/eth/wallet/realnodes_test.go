@@ -101,7 +101,7 @@ func TestANodeThatDeniesEachTransactionCannotEmptyTheAccount(t *testing.T) {
 	run(t, ledger.Config{}, func(r rig) {
 		r.SetFault(1, ledger.Fault{NoReceipts: true, EmptyBlocks: true})
 		_, err := r.wallet.Land(r.ctx, calls("a")...)
-		if !strings.Contains(fmt.Sprint(err), "no receipt") || len(r.bodies()) > 4 {
+		if !strings.Contains(fmt.Sprint(err), "no receipt") || r.bodies() != "a" {
 			r.Errorf("paid for %d copies: %v", len(r.bodies()), err)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 )
 
 const dynamicFeeType = 2
@@ -45,7 +46,34 @@ func (t Transaction) encode(signature ...[]byte) []byte {
 }
 
 // Decode reads what Sign wrote, and recovers its sender.
-func Decode(signed []byte) (t Transaction, sender duty.Address, _ error) {
+func Decode(signed []byte) (Transaction, duty.Address, error) {
+	t, s := decode(signed)
+	if !bytes.Equal(signed, t.signed(s)) {
+		return Transaction{}, duty.Address{}, errors.New("not a call in a transaction of EIP-1559 with no access list")
+	}
+	sender, err := Recover(t.digest(), s)
+	return t, sender, err
+}
+
+// Show returns what Decode takes as a node shows it, less its sender.
+func Show(signed []byte) execution.Transaction {
+	type number = execution.Quantity
+	t, s := decode(signed)
+	return execution.Transaction{
+		ChainID: number(t.ChainID), Nonce: number(t.Nonce), Tip: number(t.Tip), Cap: number(t.Cap), Gas: number(t.Gas),
+		To: t.To, Value: number(t.Value), Input: t.Data, V: number(s.V - evenV), R: s.R, S: s.S,
+	}
+}
+
+// encodeShown is the reverse of Show.
+func encodeShown(t execution.Transaction) []byte {
+	return Transaction{
+		Call:    anchor.Call{To: t.To, Value: uint64(t.Value), Data: t.Input},
+		ChainID: uint64(t.ChainID), Nonce: uint64(t.Nonce), Gas: uint64(t.Gas), Fees: Fees{Tip: uint64(t.Tip), Cap: uint64(t.Cap)},
+	}.signed(anchor.Signature{V: evenV + byte(t.V), R: t.R, S: t.S})
+}
+
+func decode(signed []byte) (t Transaction, _ anchor.Signature) {
 	rest, _ := rlpNext(signed[min(1, len(signed)):])
 	next := func() (item []byte) {
 		item, rest = rlpNext(rest)
@@ -55,12 +83,7 @@ func Decode(signed []byte) (t Transaction, sender duty.Address, _ error) {
 	t.ChainID, t.Nonce, t.Tip, t.Cap, t.Gas = number(), number(), number(), number(), number()
 	t.To, t.Value, t.Data = duty.Address(lastBytes(next(), len(t.To))), number(), bytes.Clone(next())
 	next() // the access list
-	s := anchor.Signature{V: evenV + byte(number()), R: [32]byte(lastBytes(next(), 32)), S: [32]byte(lastBytes(next(), 32))}
-	if !bytes.Equal(signed, t.signed(s)) {
-		return Transaction{}, sender, errors.New("not a call in a transaction of EIP-1559 with no access list")
-	}
-	sender, err := Recover(t.digest(), s)
-	return t, sender, err
+	return t, anchor.Signature{V: evenV + byte(number()), R: [32]byte(lastBytes(next(), 32)), S: [32]byte(lastBytes(next(), 32))}
 }
 
 // The rest is as much of RLP as a transaction needs.

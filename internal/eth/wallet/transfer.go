@@ -12,9 +12,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/execution"
 )
 
-// Through returns a wallet for the same account at another node. It can await what this one has sent.
-func (w *Wallet) Through(node *execution.Client) *Wallet { return New(node, w.key, w.options) }
-
 // ErrNothingLeft means that an account holds no more than a transfer would cost.
 var ErrNothingLeft = errors.New("the account holds no more than a transfer costs")
 
@@ -22,6 +19,7 @@ var ErrNothingLeft = errors.New("the account holds no more than a transfer costs
 type Sweep struct {
 	Quote
 	transaction Transaction
+	head        execution.Block // when it was planned
 }
 
 // Wei returns what the receiver gets.
@@ -30,10 +28,24 @@ func (s Sweep) Wei() *big.Int { return new(big.Int).SetUint64(s.transaction.Valu
 // IsWhole reports whether the sweep leaves only what its gas has not used.
 func (s Sweep) IsWhole() bool { return s.transaction.Value < math.MaxUint64 }
 
-// PlanSweep sends nothing. The sweep takes the place of a transaction that waits, if it offers more for its gas.
-func (w *Wallet) PlanSweep(ctx context.Context, to duty.Address) (s Sweep, err error) {
+// PlanSweep sends nothing. The sweep takes the place of a transaction that blocks pass over.
+func (w *Wallet) PlanSweep(ctx context.Context, to duty.Address) (s Sweep, _ error) {
+	if err := w.catchUpOnce(ctx); err != nil {
+		return s, err
+	}
+	err := w.onAnyNode(ctx, func() (err error) {
+		s, err = w.planSweep(ctx, to)
+		return err
+	})
+	return s, err
+}
+
+func (w *Wallet) planSweep(ctx context.Context, to duty.Address) (s Sweep, err error) {
 	t := Transaction{Call: anchor.Call{To: to, Value: 1}}
-	if s.Quote, err = w.Quote(ctx); err != nil {
+	if s.head, err = w.head(ctx); err != nil {
+		return s, err
+	}
+	if s.Quote, err = w.quote(ctx, nil); err != nil {
 		return s, err
 	}
 	if s.Balance.Cmp(Cost(transferGas, s.GasPrice, 0)) <= 0 {
@@ -42,7 +54,7 @@ func (w *Wallet) PlanSweep(ctx context.Context, to duty.Address) (s Sweep, err e
 	if t.ChainID, err = w.node.ChainID(ctx); err != nil {
 		return s, err
 	}
-	if t.Nonce, err = w.node.Nonce(ctx, s.Account); err != nil {
+	if t.Nonce, err = w.freeNonce(ctx, s.head); err != nil {
 		return s, err
 	}
 	if t.Fees, _, err = w.fees(ctx); err != nil {
@@ -64,15 +76,18 @@ func (w *Wallet) PlanSweep(ctx context.Context, to duty.Address) (s Sweep, err e
 	return s, nil
 }
 
-// Sweep sends a sweep, and waits until a block has it.
+// Sweep sends a sweep, and waits until a block has it. After ErrNonceUsed, the balance calls for another plan.
 func (w *Wallet) Sweep(ctx context.Context, s Sweep) (execution.Receipt, error) {
-	p := &Pending{latest: s.transaction}
-	if err := w.broadcast(ctx, p, s.transaction.Nonce, s.transaction.Fees); refused(err) {
-		return execution.Receipt{}, fmt.Errorf("%w; if an earlier transaction of the account still waits, run this again after its block", err)
-	} else if err != nil {
-		return execution.Receipt{}, err
+	p := w.newPending(s.transaction)
+	defer w.Release(p)
+	var receipt execution.Receipt
+	err := w.launch(ctx, p, s.head)
+	if err == nil {
+		receipt, err = w.await(ctx, p, giveUp)
 	}
-	receipt, err := w.Await(ctx, p)
+	if p.failed != (duty.Root{}) {
+		return receipt, fmt.Errorf("transaction %v: %w", p.failed, ErrReverted)
+	}
 	if err == nil && receipt.Status != 1 {
 		err = fmt.Errorf("block %d has transaction %v, but execution node %s has no receipt to say that the ether arrived: "+
 			"look at the account's balance", receipt.Block, receipt.Transaction, w.node.Name())

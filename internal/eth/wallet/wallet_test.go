@@ -150,7 +150,7 @@ func TestRefusals(t *testing.T) {
 	run(t, ledger.Config{}, func(r rig) {
 		r.SetFunds(payer.Address(), new(big.Int))
 		quote, err := r.wallet.Quote(r.ctx, calls("a")...)
-		if err != nil || !strings.Contains(fmt.Sprint(quote.Check()), "holds 0 ETH, and needs 0.0002") {
+		if err != nil || !strings.Contains(fmt.Sprint(quote.Check()), "holds 0 ETH, and needs 0.000358 ETH") {
 			r.Errorf("an empty account: %v, %v", quote.Check(), err)
 		}
 		if _, err := r.wallet.Land(r.ctx, calls("a")...); !strings.Contains(fmt.Sprint(err), "insufficient funds") {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 )
 
@@ -17,6 +18,8 @@ const (
 	maxGas   = 1 << 24   // of one transaction
 	maxBytes = 128 << 10 // of one transaction, as in geth's pool
 )
+
+var errKnown = errors.New(KnownWords["geth"])
 
 var defaultFunds = new(big.Int).Mul(big.NewInt(1000*wallet.Gwei), big.NewInt(wallet.Gwei))
 
@@ -38,6 +41,13 @@ type transaction struct {
 	wallet.Transaction
 	sender duty.Address
 	hash   duty.Root
+	signed []byte // nil for one that came through no node
+}
+
+func (t *transaction) show() execution.Transaction {
+	shown := wallet.Show(t.signed)
+	shown.From = t.sender
+	return shown
 }
 
 // mostCost returns what the sender must hold.
@@ -163,7 +173,7 @@ func (l *Ledger) accept(signed []byte) (duty.Root, error) {
 	if err != nil {
 		return duty.Root{}, err
 	}
-	t := &transaction{decoded, sender, anchor.Keccak(signed)}
+	t := &transaction{decoded, sender, anchor.Keccak(signed), signed}
 	rival := slices.IndexFunc(l.waiting, func(w *transaction) bool { return w.sender == sender && w.Nonce == t.Nonce })
 	outbids := func(offered, before uint64) bool { return offered > before && offered-before >= before/10 }
 	switch next := l.tip().state.accounts[sender].nonce; {
@@ -184,7 +194,7 @@ func (l *Ledger) accept(signed []byte) (duty.Root, error) {
 	case rival < 0:
 		l.waiting = append(l.waiting, t)
 	case l.waiting[rival].hash == t.hash:
-		err = errors.New("already known")
+		err = errKnown
 	case !outbids(t.Tip, l.waiting[rival].Tip) || !outbids(t.Cap, l.waiting[rival].Cap):
 		err = errors.New("replacement transaction underpriced")
 	default:

@@ -17,7 +17,7 @@
 //   - gas: near to geth's under Osaka. Take no figure from it.
 //
 // A test in virtual time has the chain as `Network.Ledger`. There it can make reorgs, miss slots, hold transactions back,
-// stall finality, and have one node lag, lie or lose its history.
+// stall finality, empty an account, and give one node a Fault: it may lag, lie, hang, lose answers or refuse transactions.
 //
 // `make contracts` checks that the sources compile to the bytecode in `eth/anchor`. It then sends drawn transactions to
 // the twin and to geth, and compares their results, events and state.

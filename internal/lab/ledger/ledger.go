@@ -97,7 +97,7 @@ func (l *Ledger) Submit(calls ...anchor.Call) {
 	for _, call := range calls {
 		hash := l.unique("submitted")
 		fees := wallet.Fees{Cap: 1 << 62}
-		l.waiting = append(l.waiting, &transaction{wallet.Transaction{Call: call, Gas: maxGas, Fees: fees}, duty.Address(hash[:]), hash})
+		l.waiting = append(l.waiting, &transaction{wallet.Transaction{Call: call, Gas: maxGas, Fees: fees}, duty.Address(hash[:]), hash, nil})
 	}
 	l.advance()
 }

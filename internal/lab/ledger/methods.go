@@ -39,6 +39,7 @@ var methods = map[string]func(*request) (any, error){
 	"eth_getTransactionCount":   getTransactionCount,
 	"eth_sendRawTransaction":    sendRawTransaction,
 	"eth_getTransactionReceipt": getTransactionReceipt,
+	"eth_getTransactionByHash":  getTransaction,
 	"eth_getBlockReceipts":      getBlockReceipts,
 
 	"eth_getTransactionByBlockHashAndIndex": getTransactionInBlock,
@@ -105,19 +106,28 @@ func getBlock(r *request) (any, error) {
 	if err := r.read(&name); err != nil {
 		return nil, err
 	}
+	if name == "finalized" && r.view.fault.NoFinal {
+		return nil, errors.New("finalized block not found")
+	}
 	b := r.block(name)
 	if b == nil {
 		return nil, nil
 	}
-	hashes, traffic := []duty.Root{}, r.ledger.trafficOf(b)
+	var inFull bool
+	_ = r.read(&name, &inFull) // it may be left out
+	listed, traffic := []any{}, r.ledger.trafficOf(b)
 	for _, receipt := range traffic.after(b) {
-		if !r.view.fault.EmptyBlocks {
-			hashes = append(hashes, receipt.hash)
+		switch {
+		case r.view.fault.EmptyBlocks:
+		case inFull:
+			listed = append(listed, receipt.show())
+		default:
+			listed = append(listed, receipt.hash)
 		}
 	}
 	return object{
 		"number": quantity(b.number), "hash": b.hash, "parentHash": b.parent, "timestamp": quantity(b.time),
-		"baseFeePerGas": quantity(b.baseFee), "gasLimit": quantity(blockGas), "transactions": hashes,
+		"baseFeePerGas": quantity(b.baseFee), "gasLimit": quantity(blockGas), "transactions": listed,
 		"miner": traffic.Coinbase, "withdrawals": append([]execution.Withdrawal{}, traffic.Withdrawals...),
 	}, nil
 }
@@ -138,7 +148,12 @@ func estimateGas(r *request) (any, error) {
 		return nil, err
 	}
 	head := r.view.head
-	if r.ledger.balance(message.From, head.state).Cmp(wallet.Cost(0, 0, uint64(message.Value))) < 0 {
+	balance := r.ledger.balance(message.From, head.state)
+	var overrides map[duty.Address]struct{ Balance *quantity }
+	if r.read(&message, new(blockName), &overrides) == nil && overrides[message.From].Balance != nil {
+		balance = wallet.Cost(0, 0, uint64(*overrides[message.From].Balance))
+	}
+	if balance.Cmp(wallet.Cost(0, 0, uint64(message.Value))) < 0 {
 		return nil, errors.New("insufficient funds for gas * price + value")
 	}
 	o := head.state.run(r.ledger.environment(head), message.Call())
@@ -228,7 +243,42 @@ func sendRawTransaction(r *request) (any, error) {
 	if err := r.read(&signed); err != nil {
 		return nil, err
 	}
-	return r.ledger.accept(signed)
+	switch fault := r.view.fault; {
+	case fault.PoolIsFull:
+		return nil, errors.New("txpool is full")
+	case fault.Swallows:
+		return anchor.Keccak(signed), nil
+	}
+	hash, err := r.ledger.accept(signed)
+	if words := r.view.fault.SaysKnown; words != "" && (err == nil || errors.Is(err, errKnown)) {
+		err = errors.New(words)
+	}
+	return hash, err
+}
+
+func getTransaction(r *request) (any, error) {
+	var hash duty.Root
+	if err := r.read(&hash); err != nil || r.view.fault.NoReceipts {
+		return nil, err
+	}
+	if i := slices.IndexFunc(r.ledger.waiting, func(t *transaction) bool { return t.hash == hash }); i >= 0 && r.view.fault.BackEndLag == 0 {
+		return r.ledger.waiting[i].show(), nil
+	}
+	if found, b := r.receipt(hash); b != nil {
+		return found.show(), nil
+	}
+	return nil, nil
+}
+
+// receipt returns a transaction's receipt and its block, which is nil if the node's chain lacks the transaction.
+func (r *request) receipt(hash duty.Root) (receipt, *block) {
+	carriers := r.ledger.carried[hash]
+	i := slices.IndexFunc(carriers, r.view.has)
+	if i < 0 {
+		return receipt{}, nil
+	}
+	b := carriers[i]
+	return b.receipts[slices.IndexFunc(b.receipts, func(each receipt) bool { return each.hash == hash })], b
 }
 
 func getTransactionReceipt(r *request) (any, error) {
@@ -236,16 +286,13 @@ func getTransactionReceipt(r *request) (any, error) {
 	if err := r.read(&hash); err != nil {
 		return nil, err
 	}
-	carriers := r.ledger.carried[hash]
-	i := slices.IndexFunc(carriers, r.view.has)
-	if i < 0 && r.view.fault.Indexing {
+	found, b := r.receipt(hash)
+	if b == nil && r.view.fault.Indexing {
 		return nil, errors.New("transaction indexing is in progress")
 	}
-	if i < 0 || r.view.fault.NoReceipts {
+	if b == nil || r.view.fault.NoReceipts {
 		return nil, nil
 	}
-	b := carriers[i]
-	found := b.receipts[slices.IndexFunc(b.receipts, func(each receipt) bool { return each.hash == hash })]
 	return found.in(b), nil
 }
 

@@ -23,6 +23,15 @@ type Fault struct {
 	EmptyBlocks  bool // it lies that its blocks have no transactions
 	AdvisesNoTip bool // it suggests a priority fee of zero
 
+	Hangs        bool      // it answers no request
+	LosesAnswers bool      // it takes a transaction, and the connection then breaks
+	SaysKnown    string    // it takes a transaction, and answers with this refusal, as if the request had come twice
+	PoolIsFull   bool      // it refuses each transaction
+	Swallows     bool      // it says yes to a transaction, and passes it on to nobody
+	BackEndLag   duty.Slot // it takes transactions and counts nonces at the head, and answers all else so many slots behind
+	NoFinal      bool      // it refuses to name a finalised block
+	FinalStuckAt duty.Slot // its finalised block gets no further than this slot
+
 	// From the slot after ForkAfter, it follows a branch with no transactions.
 	ForkAfter duty.Slot
 	Sparse    bool // only every third slot of that branch has a block, as with a third of the stake
@@ -45,8 +54,10 @@ type forkName struct {
 	dropped  bool
 }
 
-func (l *Ledger) view(node uint32) view {
-	v := view{fault: l.faults[node], canonical: l.chain}
+func (l *Ledger) view(node uint32) view { return l.viewWith(node, l.faults[node]) }
+
+func (l *Ledger) viewWith(node uint32, fault Fault) view {
+	v := view{fault: fault, canonical: l.chain}
 	if l.consensus == nil {
 		v.head, v.final = l.tip(), l.tip()
 		return v
@@ -68,7 +79,7 @@ func (l *Ledger) view(node uint32) view {
 	} else if v.canonical = through(l.chain, head); l.orphans[head] != nil {
 		v.branch = []*block{l.orphans[head]}
 	}
-	v.head, v.final = v.latest(head), v.latest(final)
+	v.head, v.final = v.latest(head), v.latest(min(final, cmp.Or(v.fault.FinalStuckAt, final)))
 	return v
 }
 

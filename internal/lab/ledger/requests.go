@@ -96,7 +96,7 @@ func (l *Ledger) SubmitFrom(sender duty.Address, calls ...anchor.Call) {
 		unsigned := wallet.Transaction{
 			Call: call, Nonce: nonce + uint64(i), Gas: leastGas(call.Data) + requestGas, Fees: wallet.Fees{Cap: math.MaxInt64},
 		}
-		l.waiting = append(l.waiting, &transaction{unsigned, sender, l.unique("submitted")})
+		l.waiting = append(l.waiting, &transaction{unsigned, sender, l.unique("submitted"), nil})
 	}
 	l.advance()
 }

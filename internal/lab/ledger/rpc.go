@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 )
@@ -41,6 +42,13 @@ func (l *Ledger) Node(id uint32) http.Handler {
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)).Decode(&call); err == nil {
 			answer = l.answer(id, &call)
 		}
+		if fault := call.view.fault; fault.Hangs {
+			_, _ = io.Copy(io.Discard, r.Body) // or the server would not notice that the client has gone
+			<-r.Context().Done()
+			return
+		} else if fault.LosesAnswers && call.Method == "eth_sendRawTransaction" {
+			panic(http.ErrAbortHandler)
+		}
 		if answer == nil {
 			http.Error(w, "the execution node is down", http.StatusServiceUnavailable)
 			return
@@ -61,10 +69,14 @@ func send(w http.ResponseWriter, answer object) {
 	_ = json.NewEncoder(w).Encode(answer) // fails only if the client has gone
 }
 
-// answer returns nil if the node is down.
+// answer returns nil if the node is down, or hangs.
 func (l *Ledger) answer(node uint32, r *request) object {
 	defer l.enter()()
-	if r.ledger, r.view = l, l.view(node); r.view.fault.Down {
+	fault := l.faults[node]
+	if !isOfPool(r.Method) {
+		fault.Lag += fault.BackEndLag
+	}
+	if r.ledger, r.view = l, l.viewWith(node, fault); fault.Down || fault.Hangs {
 		return nil
 	}
 	serve, known := methods[r.Method]

@@ -12,7 +12,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/folder"
-	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
@@ -130,8 +129,8 @@ func (p *Pool) Payer(ctx context.Context) (duty.Address, *big.Int, error) {
 	if err != nil {
 		return duty.Address{}, nil, err
 	}
-	if p.Execution == nil {
-		return payer.Address(), nil, logcopy.ErrNoNode
+	if err := p.findNode(ctx); err != nil {
+		return payer.Address(), nil, err
 	}
 	balance, err := p.Execution.Balance(ctx, payer.Address())
 	return payer.Address(), balance, err
@@ -139,8 +138,8 @@ func (p *Pool) Payer(ctx context.Context) (duty.Address, *big.Int, error) {
 
 // EmptyPayer sends the ether of that account to another, once confirm agrees. It returns how many wei it has sent.
 func (p *Pool) EmptyPayer(ctx context.Context, to duty.Address, confirm func(balance *big.Int) error) (*big.Int, error) {
-	if p.Execution == nil {
-		return new(big.Int), logcopy.ErrNoNode
+	if err := p.findNode(ctx); err != nil {
+		return new(big.Int), err
 	}
 	return p.newCommand(ctx).sender.Sweep(ctx, to, confirm)
 }
@@ -148,8 +147,8 @@ func (p *Pool) EmptyPayer(ctx context.Context, to duty.Address, confirm func(bal
 // Deploy puts the contracts at their fixed addresses, and waits until that is final, since operators read a contract
 // only at a final block. It returns how many the chain lacked. All pools of a network share them.
 func (p *Pool) Deploy(ctx context.Context) (deployed int, _ error) {
-	if p.Execution == nil {
-		return 0, logcopy.ErrNoNode
+	if err := p.findNode(ctx); err != nil {
+		return 0, err
 	}
 	return p.newCommand(ctx).sender.Deploy(ctx)
 }

@@ -271,6 +271,6 @@ func TestASecondRunWaitsForTheRecordOfTheKilledOne(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		w.killedAt("waiting for a block", 1, func(ctx context.Context) { _ = w.pool.SetDelay(ctx, 2*poolDelay) })
 		w.ok(w.pool.SetDelay(w.Context(), 2*poolDelay))
-		w.equal("records, and the final delay", []any{w.laneLength(), w.pool.FinalState().Delay}, []any{2, 2 * poolDelay})
+		w.equal("records, and the final delay", []any{w.laneLength(), w.pool.FinalState().Delay}, []any{1, 2 * poolDelay})
 	})
 }

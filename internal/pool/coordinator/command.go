@@ -58,7 +58,8 @@ func (p *Pool) newCommand(ctx context.Context) *command {
 	c := &command{Pool: p, ctx: ctx, silent: map[cluster.OperatorID]error{}, links: survey.NewLinks()}
 	c.soughtEnds = map[manifest.Digest]bool{}
 	c.sender = &sender.Sender{
-		Payment: p.Payment, Log: p.log, Node: p.Execution, Sync: c.sync, Payer: p.folder.PayerSecret, Progress: p.Progress,
+		Payment: p.Payment, Log: p.log, Node: p.Execution, Fallbacks: p.Executions,
+		Sync: c.sync, Payer: p.folder.PayerSecret, Progress: p.Progress,
 	}
 	terms, _ := p.folder.Plan() // Create says what is wrong with a plan
 	p.hangUp()
@@ -79,14 +80,22 @@ func (c *command) Caller() calls.Caller {
 // ReadLog brings our copy of the log up to date. It needs no key.
 func (p *Pool) ReadLog(ctx context.Context) error { return p.newCommand(ctx).read() }
 
+// read comes before each plan. In a folder that can send, it also waits for what an earlier command has sent.
 func (c *command) read() error {
-	c.Progress("reading the pool's log", 0, 1)
-	return c.sync(c.ctx)
+	c.Progress(readingStep, 0, 1)
+	if err := c.sync(c.ctx); err != nil || !c.folder.MayHavePaid() || c.log.CheckCurrent() != nil {
+		return err
+	}
+	_ = c.sender.CatchUp(c.ctx) // a command that comes to send something tries again, and then says what is wrong
+	return c.ctx.Err()
 }
+
+const readingStep = "reading the pool's log"
 
 // readIfPossible is read for a command that can do with an old log. CheckCurrent then says why it had to.
 func (c *command) readIfPossible() error {
-	if err := c.read(); c.ctx.Err() != nil || c.folder.Store.Failed() {
+	c.Progress(readingStep, 0, 1)
+	if err := c.sync(c.ctx); c.ctx.Err() != nil || c.folder.Store.Failed() {
 		return err
 	}
 	return nil

@@ -63,6 +63,7 @@ type Folder struct {
 	isBeside bool               // it is a Reader's, and another command has the folder or the store
 	hotKey   ed25519.PrivateKey // nil if the folder is Keyless, or has lost that key
 	nextKey  ed25519.PrivateKey // nil unless NextKeyFile exists
+	payer    ed25519.PrivateKey // nil until PayerSecret has opened its vault
 	cheats   map[manifest.Key]bool
 	records  manifest.Roster // those that are later than the log's
 	notes    *Notes          // nil until a command needs them

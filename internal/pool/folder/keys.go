@@ -219,6 +219,9 @@ func (f *Folder) PayerSecret() ([]byte, error) {
 	if f.Keyless() || f.isBeside && !exists(f.Path(PayerFile)) {
 		return nil, errors.New("a folder that is only read sends nothing")
 	}
+	if f.payer != nil {
+		return f.payer.Seed(), nil
+	}
 	path := f.Path(PayerFile)
 	open := func() (ed25519.PrivateKey, error) { return loadKey(path, payerKind, f.access.Password) }
 	if !exists(path) {
@@ -230,5 +233,11 @@ func (f *Folder) PayerSecret() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.payer = key
 	return key.Seed(), nil
+}
+
+// MayHavePaid reports whether the folder is open for a change, and has an account from which transactions may be on their way.
+func (f *Folder) MayHavePaid() bool {
+	return !f.ReadOnly() && !f.access.Reader && exists(f.Path(PayerFile))
 }

@@ -13,7 +13,7 @@ import (
 func (s *Sender) Foresee(calls ...anchor.Call) { s.foreseen = calls }
 
 // Transact sends calls that are no records, and waits until a block has each. The caller must look after reorgs.
-// To the caller, a change to a fallback node looks like one.
+// It also returns, with calls unsent, if another transaction of the account comes first. That may have done their work.
 // It quotes them first, unless a quote has covered so many that were foreseen.
 func (s *Sender) Transact(ctx context.Context, what string, calls ...anchor.Call) error {
 	isCovered := len(calls) <= s.covered
@@ -26,40 +26,19 @@ func (s *Sender) Transact(ctx context.Context, what string, calls ...anchor.Call
 	if s.ExportTo != "" {
 		return s.Export(ctx, 0, calls...)
 	}
-	for sent := 0; sent < len(calls); sent += window {
+	for sent := 0; sent < len(calls); sent += wallet.Window {
 		s.Progress("sending the "+what, sent, len(calls))
-		err := s.landCalls(ctx, calls[sent:min(sent+window, len(calls))])
-		if errors.Is(err, errLeftNode) || err != nil && s.findsFallback(ctx) {
-			return nil
+		_, err := s.wallet.LandAsPlanned(ctx, calls[sent:min(sent+wallet.Window, len(calls))]...)
+		if errors.Is(err, wallet.ErrNonceUsed) {
+			break
 		}
 		if err != nil {
 			return fmt.Errorf("cannot send the %s: %w", what, err)
 		}
 	}
-	return nil
-}
-
-var errLeftNode = errors.New("we have gone to a fallback execution node")
-
-// landCalls looks for a fallback node after each epoch with no block, since a node that is stuck fails no request.
-func (s *Sender) landCalls(ctx context.Context, calls []anchor.Call) error {
-	var waiting []*wallet.Pending
-	for _, call := range calls {
-		pending, err := s.wallet.Send(ctx, call)
-		if err != nil {
-			return err
-		}
-		waiting = append(waiting, pending)
-	}
-	for len(waiting) > 0 {
-		switch hasLanded, err := s.awaitAnEpoch(ctx, waiting[0]); {
-		case err != nil:
-			return err
-		case hasLanded:
-			waiting = waiting[1:]
-		case s.findsFallback(ctx):
-			return errLeftNode
-		}
+	// The caller reads the chain next. If its node still lacks the calls, their repeats get the same nonces.
+	if s.readAndCatchUp(ctx) != nil {
+		return ctx.Err()
 	}
 	return nil
 }

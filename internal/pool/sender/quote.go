@@ -1,8 +1,8 @@
 package sender
 
 import (
+	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,8 +38,7 @@ func (s *Sender) quote(ctx context.Context, records []*Record) error {
 // standIn returns a call that costs what a record's does, and is void. A node sees what is quoted, and could send it
 // although the command then fails, or only writes its transactions to a file.
 func standIn(record anchor.Append) anchor.Call {
-	noise := make([]byte, len(record.Seal)+len(record.Body))
-	_, _ = rand.Read(noise) // never fails
+	noise := bytes.Repeat([]byte{0xff}, len(record.Seal)+len(record.Body)) // a zero byte would cost less
 	return anchor.Append{Lane: record.Lane, Seal: noise[:len(record.Seal)], Body: noise[len(record.Seal):]}.Call()
 }
 
@@ -76,15 +75,11 @@ func (s *Sender) Quote(ctx context.Context, calls ...anchor.Call) error {
 	if len(calls) == 0 {
 		return nil
 	}
-	_, err := s.Wallet()
+	payer, err := s.Wallet()
 	if err != nil {
 		return err
 	}
-	var quote wallet.Quote
-	err = s.withFallback(ctx, func() (err error) {
-		quote, err = s.wallet.Quote(ctx, calls...)
-		return err
-	})
+	quote, err := payer.Quote(ctx, calls...)
 	if errors.Is(err, wallet.ErrGasPrice) {
 		return fmt.Errorf("%w: wait, or raise --max-gas-price", err)
 	}

@@ -1,13 +1,14 @@
 // Package sender puts a command's entries on the chain, and sees them through to finality.
 //
-// It keeps nothing on disk. A command that is killed drafts again from the log, and sends what that lacks. If the
-// first run's record lands too, the fold takes whichever comes first, and the other is void.
+// It keeps nothing on disk. A command that is killed drafts again from the log, and sends what that lacks. Package wallet
+// sees to it that a block takes only one of the two runs' transactions.
 package sender
 
 import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -23,8 +24,6 @@ import (
 )
 
 const (
-	// window is how many transactions may wait for a block at once. A node keeps only so many of one account.
-	window = 16
 	// mostSends is how often one record is sent, if reorgs keep putting it where it is void.
 	mostSends = 3
 	// patience is how long the node may fail before a command stops waiting for its records.
@@ -51,6 +50,8 @@ type Sender struct {
 	Payment
 	Log  *logcopy.Copy
 	Node *execution.Client
+	// Fallbacks get each transaction too. They may include Node.
+	Fallbacks []*execution.Client
 	// Sync brings Log up to date.
 	Sync func(context.Context) error
 	// Payer returns the secret of the account that pays. It is called only if there is something to pay for.
@@ -76,8 +77,8 @@ type Record struct {
 	standIn anchor.Call // for quotes
 	body    duty.Root
 	seal    []byte
-	after   uint64 // how many records were final when it was sealed
-	pending *wallet.Pending
+	after   uint64          // how many records were final when it was sealed
+	pending *wallet.Pending // nil until it is sent, and once nothing more can come of it
 	sends   int
 	voidAt  uint64 // the number of a void copy, since which it was sent again
 }
@@ -105,23 +106,6 @@ func (e *ExportedError) Error() string {
 	return fmt.Sprintf("nothing was sent: %s has %s%s. %s", e.Path, what, deadline, next)
 }
 
-// Wallet returns the wallet that pays.
-func (s *Sender) Wallet() (*wallet.Wallet, error) {
-	if s.wallet != nil {
-		return s.wallet, nil
-	}
-	secret, err := s.Payer()
-	if err != nil {
-		return nil, err
-	}
-	key, err := wallet.NewKey(secret)
-	if err != nil {
-		return nil, err
-	}
-	s.wallet = wallet.New(s.Node, key, wallet.Options{MaxGasPrice: s.MaxGasPrice, Poll: s.Poll()})
-	return s.wallet, nil
-}
-
 // Poll returns the time between two looks at the chain.
 func (s *Sender) Poll() time.Duration {
 	return min(time.Duration(s.Log.Head().Definition.ChainSpec.SlotMS)*time.Millisecond/2, 2*time.Second)
@@ -142,8 +126,16 @@ func (s *Sender) Send(ctx context.Context, sealer ed25519.PrivateKey, entries ..
 
 // SendSealed is Send for records that were sealed elsewhere.
 func (s *Sender) SendSealed(ctx context.Context, sealed ...anchor.Append) ([]*Record, error) {
+	if len(sealed) == 0 {
+		return nil, nil
+	}
+	if s.ExportTo == "" && (s.wallet == nil || !s.wallet.HasCaughtUp()) {
+		if err := s.readAndCatchUp(ctx); err != nil {
+			return nil, err
+		}
+	}
 	records, err := s.try(sealed)
-	if err != nil || len(records) == 0 {
+	if err != nil {
 		return nil, err
 	}
 	if err := s.quote(ctx, records); err != nil {
@@ -157,21 +149,51 @@ func (s *Sender) SendSealed(ctx context.Context, sealed ...anchor.Append) ([]*Re
 		return nil, s.Export(ctx, records[0].entry.Expiry, calls...)
 	}
 	s.open()
+	first := len(s.records)
+	s.records = append(s.records, records...)
 	for i, r := range records {
-		s.Progress("sending the transactions", i, len(records))
+		s.Progress(sendingStep, i, len(records))
 		r.standIn = anchor.Call{}
-		if ahead := len(s.records) - window; ahead >= s.settled {
-			if err := s.withFallback(ctx, func() error { return s.await(ctx, s.records[ahead]) }); err != nil {
-				return nil, err
-			}
+		err := s.awaitRoom(ctx, first+i-wallet.Window, i, len(records))
+		if err == nil && s.lacks(r) {
+			err = s.broadcast(ctx, r)
 		}
-		s.records = append(s.records, r) // the node may have it, even if its answer is lost
-		if err := s.broadcast(ctx, r); err != nil {
-			r.Err = err
+		if err != nil {
+			for _, unsent := range records[i:] {
+				unsent.Err = err
+			}
 			return nil, err
 		}
 	}
 	return records, nil
+}
+
+const sendingStep = "sending the transactions"
+
+// awaitRoom waits until the record at a place of s.records no longer waits for a block.
+func (s *Sender) awaitRoom(ctx context.Context, place, sent, total int) error {
+	if place < s.settled {
+		return nil
+	}
+	ahead := s.records[place]
+	err := s.Until(ctx, func() (string, int, int) {
+		if place >= s.settled && ahead.Err == nil && s.verdict(ahead).Number == 0 {
+			return sendingStep, sent, total
+		}
+		return sendingStep, total, total
+	})
+	if ahead.Err != nil {
+		s.dropVoid()
+	}
+	return err
+}
+
+func (s *Sender) verdict(r *Record) logcopy.Verdict { return s.Log.VerdictOn(r.body, r.seal, r.after) }
+
+// lacks reports whether a record that is not settled is still wanted, and does not count at the head.
+func (s *Sender) lacks(r *Record) bool {
+	verdict := s.verdict(r)
+	return r.Err == nil && r.call.Data != nil && (verdict.Number == 0 || verdict.Void != nil)
 }
 
 // try fails if the fold would void one of some records, so that no gas is spent in vain.
@@ -203,41 +225,53 @@ func (s *Sender) unexpired(entry *poolstate.Entry) *poolstate.Entry {
 	return &dated
 }
 
-func (s *Sender) broadcast(ctx context.Context, r *Record) error {
-	_, err := s.Wallet()
-	if err != nil {
-		return err
+// broadcast hands the nodes a new copy of a record.
+func (s *Sender) broadcast(ctx context.Context, r *Record) (err error) {
+	s.wallet.Release(r.pending)
+	r.sends++
+	if r.pending, err = s.wallet.Send(ctx, r.call); errors.Is(err, wallet.ErrNonceUsed) {
+		err = s.resend(ctx, r)
 	}
-	var pending *wallet.Pending
-	err = s.withFallback(ctx, func() (err error) {
-		pending, err = s.wallet.Send(ctx, r.call)
-		return err
-	})
 	if err != nil {
 		return fmt.Errorf("cannot send %s: %w", r.entry.Summary(), err)
 	}
-	r.pending = pending
-	r.sends++
 	return nil
 }
 
-// await waits until a block has a record's transaction, for an epoch at most. The wallet sends it again meanwhile.
-func (s *Sender) await(ctx context.Context, r *Record) error {
-	if r.Err != nil {
-		return nil
+// resend gives a nonce to a record that holds none, unless the account's other transactions have made it needless.
+func (s *Sender) resend(ctx context.Context, r *Record) error {
+	for {
+		if err := s.readAndCatchUp(ctx); err != nil {
+			return err
+		}
+		if s.dropVoid(); !s.lacks(r) {
+			return nil
+		}
+		if err := s.wallet.Resend(ctx, r.pending); !errors.Is(err, wallet.ErrNonceUsed) {
+			return err
+		}
 	}
-	_, err := s.awaitAnEpoch(ctx, r.pending)
-	return err
 }
 
-func (s *Sender) awaitAnEpoch(ctx context.Context, pending *wallet.Pending) (hasLanded bool, _ error) {
-	bounded, cancel := context.WithTimeout(ctx, s.Log.Head().EpochLength())
-	defer cancel()
-	_, err := s.wallet.Await(bounded, pending)
-	if bounded.Err() != nil {
-		return false, ctx.Err()
+// dropVoid gives up each record that no node has, and that the fold would now void.
+func (s *Sender) dropVoid() {
+	trial := s.Log.Head()
+	for _, r := range s.open() {
+		if !s.lacks(r) {
+			continue
+		}
+		if next, void := trial.Try(s.unexpired(r.entry), time.Now()); void == nil {
+			trial = next
+		} else if !r.pending.WasOffered() {
+			s.giveUp(r, fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), void))
+		}
 	}
-	return err == nil, err
+}
+
+// giveUp is for a record that can no longer count.
+func (s *Sender) giveUp(r *Record, reason error) {
+	s.wallet.Release(r.pending)
+	r.Err, r.pending = reason, nil
 }
 
 // Export adds calls to the file for another wallet, and returns an ExportedError.
@@ -263,6 +297,14 @@ func (s *Sender) Export(ctx context.Context, expiry duty.Epoch, calls ...anchor.
 
 // HasSent reports whether the node may have got any of this command's records.
 func (s *Sender) HasSent() bool { return len(s.records) > 0 }
+
+// HasUnsettled reports whether a node may have a record of this command that is neither final nor void.
+func (s *Sender) HasUnsettled() bool {
+	return slices.ContainsFunc(s.open(), func(r *Record) bool {
+		verdict := s.verdict(r)
+		return r.pending.WasOffered() && (verdict.Number == 0 || verdict.Void != nil || verdict.Number > s.Log.Final().Records)
+	})
+}
 
 // LastImpliesEarlier reports whether the command's last record counts, and so shows that the mandates by which it was drafted
 // count too. A mandate's second record shows that of no later mandate.

@@ -21,33 +21,37 @@ func (s *Sender) Sweep(ctx context.Context, to duty.Address, confirm func(balanc
 	if to == payer.Address() {
 		return sent, errors.New("that is the payer's own account")
 	}
-	for {
+	for isConfirmed, plans := false, 1; ; plans++ {
 		sweep, err := payer.PlanSweep(ctx, to)
+		if err == nil && s.Quoted != nil {
+			s.Quoted(Cost{Quote: sweep.Quote, Transactions: 1})
+		}
+		if err == nil && !isConfirmed {
+			if err := confirm(sweep.Balance); err != nil {
+				return sent, err
+			}
+			isConfirmed = true
+			sweep, err = payer.PlanSweep(ctx, to) // prices move while a person reads
+		}
+		if err == nil {
+			s.Progress("waiting for a block", 0, 1)
+			_, err = payer.Sweep(ctx, sweep)
+		}
 		switch {
+		case err == nil:
+			if sent.Add(sent, sweep.Wei()); sweep.IsWhole() {
+				return sent, nil
+			}
 		case errors.Is(err, wallet.ErrNothingLeft):
 			return sent, nil
 		case errors.Is(err, wallet.ErrGasPrice):
 			return sent, fmt.Errorf("%w: wait, or raise --max-gas-price", err)
-		case err != nil:
-			return sent, err
-		}
-		if s.Quoted != nil {
-			s.Quoted(Cost{Quote: sweep.Quote, Transactions: 1})
-		}
-		if sent.Sign() == 0 {
-			if err := confirm(sweep.Balance); err != nil {
+		case errors.Is(err, wallet.ErrNonceUsed) && plans < mostSends:
+			if err := payer.CatchUpWithHead(ctx); err != nil {
 				return sent, err
 			}
-			if sweep, err = payer.PlanSweep(ctx, to); err != nil { // prices move while a person reads
-				return sent, err
-			}
-		}
-		s.Progress("waiting for a block", 0, 1)
-		if _, err := payer.Sweep(ctx, sweep); err != nil {
+		default:
 			return sent, err
-		}
-		if sent.Add(sent, sweep.Wei()); sweep.IsWhole() {
-			return sent, nil
 		}
 	}
 }

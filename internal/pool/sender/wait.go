@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
-	"github.com/splitkey/splitkey/internal/eth/anchor"
-	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
@@ -35,9 +32,10 @@ func (s *Sender) FinalityStep() string {
 func (s *Sender) open() []*Record {
 	for ; s.settled < len(s.records); s.settled++ {
 		r := s.records[s.settled]
-		if v := s.Log.VerdictOn(r.body, r.seal, r.after); v.Number == 0 || v.Void != nil || v.Number > s.Log.Final().Records {
+		if v := s.verdict(r); v.Number == 0 || v.Void != nil || v.Number > s.Log.Final().Records {
 			break
 		}
+		s.wallet.Release(r.pending)
 		*r = Record{Err: r.Err, entry: &poolstate.Entry{Confirm: r.entry.Confirm}}
 	}
 	return s.records[s.settled:]
@@ -48,7 +46,7 @@ func (s *Sender) count(step string, state *poolstate.State) (_ string, done, tot
 	open := s.open()
 	done = len(s.records) - len(open)
 	for _, r := range open {
-		verdict := s.Log.VerdictOn(r.body, r.seal, r.after)
+		verdict := s.verdict(r)
 		if r.Err != nil || verdict.Number != 0 && verdict.Void == nil && verdict.Number <= state.Records {
 			done++
 		}
@@ -57,25 +55,29 @@ func (s *Sender) count(step string, state *poolstate.State) (_ string, done, tot
 }
 
 // Until follows the log until a condition says that all of its subjects are done. Meanwhile it shows the condition's
-// progress, and sends again each record that a reorg has dropped.
+// progress, and sends again each record that a reorg has dropped. It fails if the nodes fail or are behind for too long,
+// and if a record is overdue.
 func (s *Sender) Until(ctx context.Context, condition func() (step string, done, total int)) error {
+	var err error
 	for lastGood := time.Now(); ; {
 		step, done, total := condition()
 		if done == total {
 			return nil
 		}
-		s.Progress(step, done, total)
-		err := s.withFallback(ctx, func() error { return s.repair(ctx) })
 		if err == nil {
-			err = s.Sync(ctx)
+			s.Progress(step, done, total)
+		} else {
+			s.Progress(fmt.Sprintf("%s, but execution node %s fails or is behind", step, s.Node.Name()), done, total)
 		}
-		if err == nil {
+		unrepaired := s.repair(ctx)
+		if err = errors.Join(s.read(ctx), unrepaired); err == nil {
 			lastGood = time.Now()
-			if _, done, total := condition(); done == total {
-				return nil
-			}
 		}
-		hasFailed := err != nil && (time.Since(lastGood) > patience || errors.Is(err, poolstate.ErrVersion) || s.Log.StoreFailed())
+		if _, done, total := condition(); done == total {
+			return nil
+		}
+		hasFailed := err != nil && (time.Since(lastGood) > patience || errors.Is(err, wallet.ErrOverdue) ||
+			errors.Is(err, poolstate.ErrVersion) || s.Log.StoreFailed())
 		if hasFailed || !wait.Sleep(ctx, s.Poll()) {
 			return fmt.Errorf("%s: %w", step, cmp.Or(ctx.Err(), err))
 		}
@@ -86,28 +88,50 @@ func (s *Sender) Until(ctx context.Context, condition func() (step string, done,
 func (s *Sender) repair(ctx context.Context) error {
 	head := s.Log.Head()
 	for _, r := range s.open() {
-		verdict := s.Log.VerdictOn(r.body, r.seal, r.after)
-		switch {
-		case r.Err != nil, verdict.Number != 0 && verdict.Void == nil:
+		switch verdict := s.verdict(r); {
+		case !s.lacks(r):
+			if r.pending != nil {
+				r.pending.Renew()
+			}
 		case verdict.Number == 0 || verdict.Number == r.voidAt:
 			if r.entry.Expiry == 0 || head.EpochAt(s.Log.HeadTime()) <= r.entry.Expiry {
-				return s.await(ctx, r)
+				return s.push(ctx, r)
 			}
-			r.Err = fmt.Errorf("no block has taken %s, and %w: run the command again", r.entry.Summary(), poolstate.ErrExpired)
+			s.giveUp(r, fmt.Errorf("no block has taken %s, and %w: run the command again", r.entry.Summary(), poolstate.ErrExpired))
 		default:
 			_, void := head.Try(s.unexpired(r.entry), time.Now())
 			if void != nil || !head.Wants(verdict.Header) || r.sends == mostSends {
-				r.Err = fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), verdict.Void)
+				s.giveUp(r, fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), verdict.Void))
 				continue
 			}
-			if err := s.broadcast(ctx, r); err != nil {
-				return err
-			}
 			r.voidAt = verdict.Number
-			return nil
+			return s.broadcast(ctx, r)
 		}
 	}
 	return nil
+}
+
+// push takes one step for a record that waits for a block.
+func (s *Sender) push(ctx context.Context, r *Record) error {
+	if r.pending == nil { // a reorg has dropped somebody else's copy
+		return s.broadcast(ctx, r)
+	}
+	// A node that follows the chain shows a record's expiry, after which the record cannot count any more.
+	if overdue := r.pending.CheckDue(); overdue != nil && (r.entry.Expiry == 0 || s.Log.CheckCurrent() != nil) {
+		return fmt.Errorf("%s: %w", r.entry.Summary(), overdue)
+	}
+	err := wallet.ErrNonceUsed
+	if r.pending.WasOffered() {
+		_, _, err = s.wallet.Look(ctx, r.pending)
+	}
+	if errors.Is(err, wallet.ErrNonceUsed) {
+		err = s.resend(ctx, r)
+	}
+	if errors.Is(err, wallet.ErrReverted) {
+		s.giveUp(r, fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), err))
+		return nil
+	}
+	return err
 }
 
 // Failure returns why the first of some records was given up, or nil.
@@ -118,69 +142,4 @@ func Failure(records []*Record) error {
 		}
 	}
 	return nil
-}
-
-// Deploy sends the calls that deploy the contracts which the chain lacks, and again after a reorg, until a final block
-// has both. It returns how many the chain lacked at first.
-func (s *Sender) Deploy(ctx context.Context) (deployed int, _ error) {
-	var sighting execution.Block
-	for {
-		calls, err := wallet.DeployCalls(ctx, s.Node)
-		if err != nil {
-			return deployed, err
-		}
-		if len(calls) > 0 {
-			deployed, sighting = max(deployed, len(calls)), execution.Block{}
-			if err := s.deploy(ctx, calls); err != nil {
-				return deployed, err
-			}
-		}
-		if s.isDeployedForGood(ctx, &sighting) {
-			return deployed, nil
-		}
-		s.Progress("waiting for finality", 0, 1)
-		if !wait.Sleep(ctx, s.Poll()) {
-			return deployed, fmt.Errorf("waiting for finality: %w", ctx.Err())
-		}
-	}
-}
-
-func (s *Sender) deploy(ctx context.Context, calls []anchor.Call) error {
-	if err := s.Quote(ctx, calls...); err != nil {
-		return err
-	}
-	if s.ExportTo != "" {
-		return s.Export(ctx, 0, calls...)
-	}
-	s.Progress("waiting for a block", 0, len(calls))
-	_, err := s.wallet.Deploy(ctx)
-	return err
-}
-
-// isDeployedForGood asks the finalised block. If the node lacks that state, the block of a sighting must be final.
-func (s *Sender) isDeployedForGood(ctx context.Context, sighting *execution.Block) bool {
-	final, err := s.Node.Finalized(ctx)
-	if err != nil || s.hasContracts(ctx, final) {
-		return err == nil
-	}
-	if *sighting == (execution.Block{}) {
-		if head, err := s.Node.Head(ctx); err == nil && s.hasContracts(ctx, head) {
-			*sighting = head
-		}
-		return false
-	}
-	onChain, err := s.Node.BlockAt(ctx, sighting.Number)
-	if err == nil && onChain != *sighting {
-		*sighting = execution.Block{}
-		return false
-	}
-	return err == nil && sighting.Number <= final.Number
-}
-
-func (s *Sender) hasContracts(ctx context.Context, at execution.Block) bool {
-	_, err := s.Node.Claims(ctx, []duty.Address{{}}, at) // first, since Read makes do with a later block's state
-	if err == nil {
-		_, err = s.Node.Read(ctx, anchor.Lane{}, at)
-	}
-	return err == nil
 }

@@ -1,0 +1,79 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/execution"
+)
+
+// Use has the wallet ask another node first.
+func (w *Wallet) Use(node *execution.Client) { w.node = node }
+
+// nodes returns the wallet's node, and then the others.
+func (w *Wallet) nodes() []*execution.Client {
+	others := slices.DeleteFunc(slices.Clone(w.options.Fallbacks), func(node *execution.Client) bool { return node == w.node })
+	return slices.Insert(others, 0, w.node)
+}
+
+// onAnyNode runs some requests with each node as the wallet's, and keeps the first that serves them. If none does, it
+// returns the first node's error.
+func (w *Wallet) onAnyNode(ctx context.Context, requests func() error) (first error) {
+	nodes := w.nodes()
+	for _, w.node = range nodes {
+		err := requests()
+		if err == nil || isVerdict(err) || ctx.Err() != nil {
+			return err
+		}
+		if first == nil {
+			first = err
+		}
+	}
+	w.node = nodes[0]
+	return first
+}
+
+// head fails for a node that is behind another, or has shown no new block for two epochs. Such a node fails no request,
+// and would otherwise be kept in place of a fallback.
+func (w *Wallet) head(ctx context.Context) (execution.Block, error) {
+	head, err := w.node.Head(ctx)
+	if err != nil {
+		return head, err
+	}
+	w.noteHead(head)
+	if len(w.nodes()) > 1 && (head.Number+reorgDepth < w.newestHead || time.Since(w.newestHeadAt) > 2*w.options.Epoch) {
+		return head, fmt.Errorf("execution node %s is behind, at block %d", w.node.Name(), head.Number)
+	}
+	return head, nil
+}
+
+func (w *Wallet) noteHead(head execution.Block) {
+	if head.Number > w.newestHead || head.Time == 0 { // a chain that has not begun makes a block only for a transaction
+		w.newestHead, w.newestHeadAt = head.Number, time.Now()
+	}
+}
+
+// broadcast hands a transaction to all nodes at once, since one may take it and pass it on to nobody. It succeeds if any
+// takes it.
+func (w *Wallet) broadcast(ctx context.Context, signed []byte) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nodes := w.nodes()
+	failures := make([]error, len(nodes))
+	var all sync.WaitGroup
+	for i, node := range nodes {
+		all.Go(func() {
+			if failures[i] = node.Broadcast(ctx, signed); failures[i] == nil {
+				time.AfterFunc(w.options.Poll, cancel) // so that a node that hangs holds nothing up
+			}
+		})
+	}
+	if all.Wait(); slices.Contains(failures, nil) {
+		return nil
+	}
+	return errors.Join(failures...)
+}
