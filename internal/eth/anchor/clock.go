@@ -40,6 +40,10 @@ func (c Clock) Reach(blockTime uint64) duty.Epoch {
 	return duty.Epoch((uint64(c.Slot(blockTime)) + 1) / c.perEpoch)
 }
 
+// MostFinalityLag is how many epochs the reach may lie behind the present on a chain that finalises. It is two as a
+// rule. An empty slot at an epoch's edge adds one, and so do the moments before we have read a new epoch's checkpoint.
+const MostFinalityLag = 4
+
 // Moment returns the real time at which a block's slot began. Use it for delays. Time 0 stays the Unix epoch.
 func (c Clock) Moment(blockTime uint64) time.Time {
 	if blockTime < c.genesis || c.genesis == 0 {

@@ -98,6 +98,8 @@ const mostWalks = 64
 // checkDescent returns an error unless parent hashes lead from a block to an ancestor.
 // While nothing is finalised that walk grows, so a later call skips what this one has walked, even if this one fails.
 func (c *Client) checkDescent(ctx context.Context, from, ancestor Block) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // a node can make up parents without end
+	defer cancel()
 	b := from
 	defer func() { c.noteWalk(from, b) }()
 	for b.Hash != ancestor.Hash {

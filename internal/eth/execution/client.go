@@ -188,7 +188,7 @@ func (c *Client) exchange(ctx context.Context, method string, params []any) (sta
 		return 0, nil, err
 	}
 	limit := int64(maxAnswer)
-	if method == "eth_getLogs" || method == "eth_getBlockReceipts" {
+	if method == "eth_getLogs" || method == "eth_getBlockReceipts" || method == "eth_getBlockByNumber" && params[1] == true {
 		limit = maxLogs
 	}
 	return c.endpoint.Post(ctx, c.http, message, limit)

@@ -25,14 +25,20 @@ type Reading struct {
 // Read returns a reading of a lane at a block, such as Head's or Finalized's.
 func (c *Client) Read(ctx context.Context, lane anchor.Lane, at Block) (Reading, error) {
 	tip, err := c.tip(ctx, lane, at)
-	if _, refused := errors.AsType[*Refusal](err); refused {
-		// Clients word a lack of state in many ways, so any refusal is taken for one.
+	if MayLackState(err) {
 		tip, err = c.laterTip(ctx, lane, at, err)
 	}
 	if err != nil {
 		return Reading{}, err
 	}
 	return Reading{at, tip}, nil
+}
+
+// MayLackState reports whether a call at a block may have failed only because the node has dropped that block's state.
+// Clients word that in many ways, and one answers as it does for a block from before the contract.
+func MayLackState(err error) bool {
+	_, refused := errors.AsType[*Refusal](err)
+	return refused || errors.Is(err, ErrNotDeployed)
 }
 
 // HasLatestTip reports whether a lane ends in a tip as of the node's latest block. It takes one small request.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -15,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/sender"
 )
 
 // Worker carries jobs out on a pool. It holds the folder only during a job, so commands can run between two.
@@ -25,8 +27,24 @@ type Worker struct {
 	Turns wait.Turns
 }
 
-// Do is a Work.
-func (w Worker) Do(ctx context.Context, order Order, progress func(string)) (_ any, _ []tbls.PublicKey, err error) {
+// Do is a Work. While the chain does not finalise, a job waits with the folder closed, and then goes on from the log.
+func (w Worker) Do(ctx context.Context, order Order, progress func(string)) (any, []tbls.PublicKey, error) {
+	for {
+		result, keys, err := w.try(ctx, order, progress)
+		if !errors.Is(err, sender.ErrNoFinality) {
+			return result, keys, err
+		}
+		progress("waiting for the chain to finalise")
+		if !wait.Sleep(ctx, stallPause) {
+			return nil, nil, ctx.Err()
+		}
+	}
+}
+
+// stallPause is the time between two tries of a job that waits for finality.
+const stallPause = time.Minute
+
+func (w Worker) try(ctx context.Context, order Order, progress func(string)) (_ any, _ []tbls.PublicKey, err error) {
 	progress("waiting for the auto-replacer")
 	if err := w.Turns.Take(ctx); err != nil {
 		return nil, nil, err
@@ -44,6 +62,7 @@ func (w Worker) Do(ctx context.Context, order Order, progress func(string)) (_ a
 		return nil, nil, err
 	}
 	defer func() { err = errors.Join(err, p.Close()) }()
+	p.Unattended = true
 	p.Progress = func(step string, _, _ int) { progress(step) }
 	if order.Create != nil {
 		return create(ctx, p, order.Name, order.Create)

@@ -6,7 +6,7 @@
 // A [Replacer] looks at the pool again and again, with no key and no lock. It opens the pool's folder only when there is
 // work, so a person's commands can run in between. Then it takes these steps, which need nothing from an earlier run:
 //
-//  1. In an outage, do nothing.
+//  1. In an outage, or while the chain does not finalise, do nothing.
 //  2. Close the rule's open moves, if a leaver has come back.
 //  3. Move the seats of each leaver that is due, as far as the rule's pause allows.
 //
@@ -120,6 +120,10 @@ func (m *Replacer) round(ctx context.Context) error {
 	}
 	state := m.Reader.State()
 	hasWork := len(report.due()) > 0 || report.hasStaleMove(state)
+	if hasWork && !m.Reader.Finalises() {
+		m.show("The auto-replacer waits for the chain to finalise.")
+		return nil
+	}
 	if hasWork || !m.hasWorked {
 		if err := m.work(ctx, report); err != nil {
 			return err
@@ -155,6 +159,7 @@ func (m *Replacer) work(ctx context.Context, calledFor Report) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, pool.Close()) }()
+	pool.Unattended = true
 	if err := pool.CheckCanAutoReplace(ctx); err != nil {
 		return err
 	}

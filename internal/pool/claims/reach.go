@@ -2,7 +2,6 @@ package claims
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -99,7 +98,7 @@ func (b *Book) isFinal(ctx context.Context, keys []*Key, seen *sighting) (bool, 
 		return false, err
 	}
 	claims, err := b.read(ctx, keys, final)
-	if _, isRefused := errors.AsType[*execution.Refusal](err); !isRefused {
+	if !execution.MayLackState(err) {
 		return err == nil && slices.Equal(claims, seen.claims), err
 	}
 	if final.Number < seen.block.Number {

@@ -59,7 +59,7 @@ func (p *Pool) newCommand(ctx context.Context) *command {
 	c.soughtEnds = map[manifest.Digest]bool{}
 	c.sender = &sender.Sender{
 		Payment: p.Payment, Log: p.log, Node: p.Execution, Fallbacks: p.Executions,
-		Sync: c.sync, Payer: p.folder.PayerSecret, Progress: p.Progress,
+		Sync: c.sync, Payer: p.folder.PayerSecret, Progress: p.Progress, Unattended: p.Unattended,
 	}
 	terms, _ := p.folder.Plan() // Create says what is wrong with a plan
 	p.hangUp()
@@ -83,7 +83,7 @@ func (p *Pool) ReadLog(ctx context.Context) error { return p.newCommand(ctx).rea
 // read comes before each plan. In a folder that can send, it also waits for what an earlier command has sent.
 func (c *command) read() error {
 	c.Progress(readingStep, 0, 1)
-	if err := c.sync(c.ctx); err != nil || !c.folder.MayHavePaid() || c.log.CheckCurrent() != nil {
+	if err := c.sync(c.ctx); err != nil || !c.folder.MayHavePaid() || c.log.CheckHead() != nil {
 		return err
 	}
 	_ = c.sender.CatchUp(c.ctx) // a command that comes to send something tries again, and then says what is wrong
@@ -123,7 +123,7 @@ func (c *command) begin() error {
 	if !c.State().Opened {
 		return poolstate.ErrLaneClosed
 	}
-	if err := cmp.Or(c.CheckCurrent(), c.CheckHotKey()); err != nil {
+	if err := cmp.Or(c.checkHead(), c.CheckHotKey()); err != nil {
 		return err
 	}
 	// What waits stays in the status, and a command that needs it says so. Only a file for a wallet cannot be passed over.

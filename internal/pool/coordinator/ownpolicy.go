@@ -31,10 +31,7 @@ func (p *Pool) ChangeOwnPolicy(
 	if err != nil {
 		return 0, err
 	}
-	if err := c.finishOwnSeries(); err != nil {
-		return 0, err
-	}
-	err = c.orderPolicy(func() (_ []mandate.Order, err error) {
+	err = c.orderOwnPolicy(func() (_ []mandate.Order, err error) {
 		first, err = p.policyEpoch(from)
 		forAll := func(_ mandate.Named, own *manifest.OwnPolicy) { change(own) }
 		return ownpolicy.Change(p.ownSchedules(validators, first), forAll), err
@@ -51,6 +48,17 @@ func (p *Pool) ownSchedules(validators []*validator, from duty.Epoch) []ownpolic
 	return schedules
 }
 
+// orderOwnPolicy is orderPolicy for validators' own policies. Each plan first finishes the changes that were cut short,
+// since the first record of one may get its block between two plans.
+func (c *command) orderOwnPolicy(plan func() ([]mandate.Order, error)) error {
+	return c.orderPolicy(func() ([]mandate.Order, error) {
+		if err := c.finishOwnSeries(); err != nil {
+			return nil, err
+		}
+		return plan()
+	})
+}
+
 // finishOwnSeries sends what a change that was cut short has left out. If it is too late for that, it tells once, by
 // failing, which scheduled policies that change has ended.
 func (c *command) finishOwnSeries() error {
@@ -64,6 +72,9 @@ func (c *command) finishOwnSeries() error {
 			return err
 		}
 		logged := slices.IndexFunc(file.Mandates, func(m mandate.Mandate) bool { return !inLog[m.Digest()] })
+		if logged == 0 && file.Mandates[0].Previous == c.State().LastMandate {
+			continue // its first record may still land
+		}
 		if logged > 0 {
 			owed := file.Mandates[logged:]
 			err = poolstate.ErrStale

@@ -42,7 +42,7 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 	if err != nil {
 		return 0, err
 	}
-	if err := errors.Join(p.changeCustomers(changes, from.Customers), c.finishOwnSeries()); err != nil {
+	if err := p.changeCustomers(changes, from.Customers); err != nil {
 		return 0, err
 	}
 	var validatorIDs []manifest.Digest
@@ -60,7 +60,7 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 			}
 		}))
 	}
-	err = c.orderPolicy(func() ([]mandate.Order, error) {
+	err = c.orderOwnPolicy(func() ([]mandate.Order, error) {
 		epoch, err := p.policyEpoch(from.Policies)
 		orders := ordersFrom(epoch)
 		// A record whose block comes too late for its epoch is void. So we count on no more than one in two slots.

@@ -9,20 +9,31 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 )
 
-// sync brings our copy of the log up to date. If the execution node fails or is behind, it goes to a spare, and stays there.
+// sync brings our copy of the log up to date. If the execution node fails, or its head or its final block is behind, it goes
+// to a spare, and stays there.
 func (c *command) sync(ctx context.Context) error {
 	first, err := c.Execution, c.syncOnce(ctx)
 	for _, spare := range c.Executions {
-		if c.CheckCurrent() == nil || c.folder.Store.Failed() {
-			break
-		}
-		if spare != first && c.checkAtPresent(ctx, spare) == nil {
+		if spare != first && c.isBetter(ctx, spare) {
 			c.Execution = spare
 			err = c.syncOnce(ctx)
 		}
 	}
 	c.sender.Use(c.Execution)
 	return err
+}
+
+// isBetter reports whether a spare shows what the last reading has lacked.
+func (c *command) isBetter(ctx context.Context, spare *execution.Client) bool {
+	isCurrent := c.log.CheckCurrent() == nil
+	if isCurrent && c.Finalises() || c.folder.Store.Failed() || c.checkAtPresent(ctx, spare) != nil {
+		return false
+	}
+	if !isCurrent {
+		return true
+	}
+	final, err := spare.Finalized(ctx)
+	return err == nil && c.log.IsAfterFinal(final)
 }
 
 // findNode is the choice of a node for a command that reads no log.

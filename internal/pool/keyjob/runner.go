@@ -178,11 +178,12 @@ func whyStopped(ctx context.Context, err error) error {
 	return errors.New("the command has ended before it was done")
 }
 
-// awaitRightToDeal waits for what must be final before anybody deals, such as a newcomer's admission.
+// awaitRightToDeal waits for what must be final before anybody deals, such as a newcomer's admission. It also waits
+// for the chain to finalise, since members refuse to deal until then, and would be blamed for that.
 func (r *Runner) awaitRightToDeal(ctx context.Context, jobs []*Job) error {
 	return r.Sender.Until(ctx, func() (step string, ready, total int) {
 		for _, j := range jobs {
-			if _, err := r.Log.Tips().ToDeal(j.ValidatorID); !errors.Is(err, poolstate.ErrNotFinal) {
+			if _, err := r.Log.Tips().ToDeal(j.ValidatorID); !errors.Is(err, poolstate.ErrNotFinal) && (err != nil || r.Log.Finalises()) {
 				ready++
 			}
 		}

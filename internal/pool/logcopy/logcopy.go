@@ -40,6 +40,7 @@ type Copy struct {
 	headBlock, finalBlock execution.Block // zero before the first reading
 	readAt                time.Time       // when the head was read
 	failure               error           // of the last reading
+	noFinal               error           // why that reading has not shown which records are final
 	snapshotAt            uint64          // how many records the folder's snapshot has
 
 	isFromSnapshot, distrustsSnapshot bool
@@ -116,14 +117,14 @@ func (c *Copy) FinalEpoch() duty.Epoch { return c.clock().Reach(c.finalBlock.Tim
 // ErrMayBeBehind says that a command could not learn the pool's state, and went by an older one.
 var ErrMayBeBehind = errors.New("this folder's log may be behind")
 
-// CheckCurrent fails unless the last reading has succeeded, and its head was of that epoch or the one before.
-func (c *Copy) CheckCurrent() error {
+// CheckHead fails unless the last reading has succeeded, and its head was of that epoch or the one before.
+func (c *Copy) CheckHead() error {
 	if c.failure != nil {
 		return fmt.Errorf("%w: %w", ErrMayBeBehind, c.failure)
 	}
 	if head, present := c.final.EpochAt(c.HeadTime()), c.final.EpochAt(c.readAt); head+1 < present {
 		return fmt.Errorf("%w: the execution node's head is of epoch %d, and this is epoch %d: "+
-			"let it catch up, or name another with --execution", ErrMayBeBehind, head, present)
+			"let %s catch up, or name another with --execution", ErrMayBeBehind, head, present, c.node.Name())
 	}
 	return nil
 }
@@ -213,7 +214,7 @@ func (c *Copy) sync(ctx context.Context, node *execution.Client, others Sources)
 	if err := c.extend(ctx, sources); err != nil {
 		return err
 	}
-	if noFinal != nil || !list.Has(final.Tip) || final.Block.Time < c.finalBlock.Time {
+	if c.noFinal = noFinal; noFinal != nil || !list.Has(final.Tip) || final.Block.Time < c.finalBlock.Time {
 		return nil
 	}
 	c.finalBlock = final.Block

@@ -3,7 +3,6 @@ package sender
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,12 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 )
-
-// longestStall is for how many epochs a command waits for a chain that finalises nothing.
-const longestStall = 64
-
-// ErrNoFinality says that a command has stopped waiting for finality. What it has sent goes on without it.
-var ErrNoFinality = errors.New("the chain does not finalise, or the execution node does not show that: run the command again once it does")
 
 // Deploy sends the calls that deploy the contracts which the chain lacks, and again after a reorg, until a final block
 // has both. It returns how many the chain lacked at first.

@@ -52,7 +52,7 @@ func (s *Sender) CatchUp(ctx context.Context) error {
 func (s *Sender) read(ctx context.Context) error { return cmp.Or(s.Sync(ctx), s.Log.CheckCurrent()) }
 
 func (s *Sender) readAndCatchUp(ctx context.Context) error {
-	if err := s.read(ctx); err != nil {
+	if err := s.Sync(ctx); err != nil {
 		return err
 	}
 	return s.CatchUp(ctx)

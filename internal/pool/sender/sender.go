@@ -19,6 +19,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 )
@@ -28,7 +30,12 @@ const (
 	mostSends = 3
 	// patience is how long the node may fail before a command stops waiting for its records.
 	patience = 5 * time.Minute
+	// longestStall is for how many epochs a command waits for a chain that does not finalise.
+	longestStall = 64
 )
+
+// ErrNoFinality says that a command has stopped waiting for finality. What it has sent goes on without it.
+var ErrNoFinality = errors.New("the chain does not finalise, or the execution node does not show that: run the command again once it does")
 
 // Payment says who pays for a command's records.
 type Payment struct {
@@ -55,8 +62,10 @@ type Sender struct {
 	// Sync brings Log up to date.
 	Sync func(context.Context) error
 	// Payer returns the secret of the account that pays. It is called only if there is something to pay for.
-	Payer    func() ([]byte, error)
-	Progress func(step string, done, total int)
+	Payer func() ([]byte, error)
+	// Unattended has a wait fail with ErrNoFinality as soon as the chain does not finalise, so that a service frees the folder.
+	Unattended bool
+	Progress   func(step string, done, total int)
 
 	wallet   *wallet.Wallet
 	records  []*Record     // all that were sent, in order
@@ -80,7 +89,9 @@ type Record struct {
 	after   uint64          // how many records were final when it was sealed
 	pending *wallet.Pending // nil until it is sent, and once nothing more can come of it
 	sends   int
-	voidAt  uint64 // the number of a void copy, since which it was sent again
+	// isNeedless says that another transaction of the account has done the work of this notice, which was then not sent.
+	isNeedless bool
+	voidAt     uint64 // the number of a void copy, since which it was sent again
 }
 
 // ExportedError says that a command has written its transactions to a file, and can go on once they are in a block.
@@ -193,7 +204,7 @@ func (s *Sender) verdict(r *Record) logcopy.Verdict { return s.Log.VerdictOn(r.b
 // lacks reports whether a record that is not settled is still wanted, and does not count at the head.
 func (s *Sender) lacks(r *Record) bool {
 	verdict := s.verdict(r)
-	return r.Err == nil && r.call.Data != nil && (verdict.Number == 0 || verdict.Void != nil)
+	return r.Err == nil && !r.isNeedless && r.call.Data != nil && (verdict.Number == 0 || verdict.Void != nil)
 }
 
 // try fails if the fold would void one of some records, so that no gas is spent in vain.
@@ -260,12 +271,25 @@ func (s *Sender) dropVoid() {
 		if !s.lacks(r) {
 			continue
 		}
-		if next, void := trial.Try(s.unexpired(r.entry), time.Now()); void == nil {
-			trial = next
-		} else if !r.pending.WasOffered() {
+		next, void := trial.Try(s.unexpired(r.entry), time.Now())
+		switch m := r.entry.Mandate; {
+		case r.pending.WasOffered():
+		case void != nil:
 			s.giveUp(r, fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), void))
+		case m != nil:
+			r.isNeedless = addsNothing(m, trial)
+		}
+		if void == nil {
+			trial = next
 		}
 	}
+}
+
+// addsNothing reports whether a mandate only cancels and revokes what has ended already. The fold lets such a notice count.
+func addsNothing(m *mandate.Mandate, state *poolstate.State) bool {
+	isInForce := func(key mandate.SigningKey) bool { return !state.Revoked(key.Ed25519) }
+	waits := func(digest manifest.Digest) bool { return !state.Cancelled(digest) }
+	return len(m.Revoke)+len(m.Cancel) > 0 && !slices.ContainsFunc(m.Revoke, isInForce) && !slices.ContainsFunc(m.Cancel, waits)
 }
 
 // giveUp is for a record that can no longer count.
@@ -313,5 +337,5 @@ func (s *Sender) LastImpliesEarlier() bool {
 		return false
 	}
 	last := s.records[len(s.records)-1]
-	return last.Err == nil && last.entry.Confirm == nil
+	return last.Err == nil && !last.isNeedless && last.entry.Confirm == nil
 }

@@ -47,7 +47,7 @@ func (s *Sender) count(step string, state *poolstate.State) (_ string, done, tot
 	done = len(s.records) - len(open)
 	for _, r := range open {
 		verdict := s.verdict(r)
-		if r.Err != nil || verdict.Number != 0 && verdict.Void == nil && verdict.Number <= state.Records {
+		if r.Err != nil || r.isNeedless || verdict.Number != 0 && verdict.Void == nil && verdict.Number <= state.Records {
 			done++
 		}
 	}
@@ -56,10 +56,10 @@ func (s *Sender) count(step string, state *poolstate.State) (_ string, done, tot
 
 // Until follows the log until a condition says that all of its subjects are done. Meanwhile it shows the condition's
 // progress, and sends again each record that a reorg has dropped. It fails if the nodes fail or are behind for too long,
-// and if a record is overdue.
+// if a record is overdue, and if the chain does not finalise for too long.
 func (s *Sender) Until(ctx context.Context, condition func() (step string, done, total int)) error {
 	var err error
-	for lastGood := time.Now(); ; {
+	for lastGood, lastFinality := time.Now(), time.Now(); ; {
 		step, done, total := condition()
 		if done == total {
 			return nil
@@ -75,6 +75,11 @@ func (s *Sender) Until(ctx context.Context, condition func() (step string, done,
 		}
 		if _, done, total := condition(); done == total {
 			return nil
+		}
+		if s.Log.Finalises() {
+			lastFinality = time.Now()
+		} else if err == nil && (s.Unattended || time.Since(lastFinality) > longestStall*s.Log.Head().EpochLength()) {
+			return fmt.Errorf("%s: %w", step, ErrNoFinality)
 		}
 		hasFailed := err != nil && (time.Since(lastGood) > patience || errors.Is(err, wallet.ErrOverdue) ||
 			errors.Is(err, poolstate.ErrVersion) || s.Log.StoreFailed())
