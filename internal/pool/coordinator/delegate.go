@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -19,15 +20,11 @@ import (
 )
 
 // Delegate has the guardian delegate to a key of this folder's, and returns that key. A delegation that the folder has
-// already is replaced. With no payees it takes the pool's first address, and with no operators all that are admitted.
+// already is replaced, and any further one revoked.
+// With no payees it takes the pool's first address, and with no operators all that are admitted.
 func (p *Pool) Delegate(ctx context.Context, terms mandate.Delegation) (key manifest.Key, _ error) {
 	c, err := p.begin(ctx)
 	if err != nil {
-		return key, err
-	}
-	if own := p.OwnDelegation(); own != nil {
-		key = own.Key.Ed25519
-	} else if key, err = p.folder.MakeDelegatedKey(); err != nil {
 		return key, err
 	}
 	if len(terms.Payees) == 0 {
@@ -36,12 +33,26 @@ func (p *Pool) Delegate(ctx context.Context, terms mandate.Delegation) (key mani
 	if len(terms.Operators) == 0 {
 		terms.Operators = filter(slices.Collect(maps.Keys(p.State().Operators)), p.State().Admitted)
 	}
-	terms.Key, terms.Operators = mandate.Ed25519(key), slices.Compact(slices.Sorted(slices.Values(terms.Operators)))
-	err = c.orderForGood(func() ([]mandate.Order, error) {
-		if isRepeat(p.State().Delegation(key), terms) {
-			return nil, nil
+	terms.Operators = slices.Compact(slices.Sorted(slices.Values(terms.Operators)))
+	newKey := sync.OnceValues(p.folder.MakeDelegatedKey)
+	err = c.orderForGood(func() (orders []mandate.Order, err error) {
+		// Each plan chooses the key, since a killed run's delegation may land between two plans.
+		if own := p.OwnDelegation(); own != nil {
+			key = own.Key.Ed25519
+		} else if key, err = newKey(); err != nil {
+			return nil, err
 		}
-		return []mandate.Order{{Delegate: &terms}}, nil
+		if terms.Key = mandate.Ed25519(key); !isRepeat(p.State().Delegation(key), terms) {
+			orders = append(orders, mandate.Order{Delegate: &terms})
+		}
+		isSurplus := func(other mandate.SigningKey) bool {
+			return other.Ed25519 != key && p.folder.HasDelegatedKey(other.Ed25519) &&
+				p.State().Delegation(other.Ed25519).CheckTime(time.Now()) == nil
+		}
+		if surplus := filter(p.State().DelegatedKeys(), isSurplus); len(surplus) > 0 {
+			orders = append(orders, mandate.Order{Revoke: surplus})
+		}
+		return orders, nil
 	})
 	if err == nil && p.State().Delegation(key) == nil {
 		err = poolstate.ErrNoDelegation
