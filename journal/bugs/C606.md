@@ -1,6 +1,10 @@
 # C606: `pool revoke`, `hot-key`, `deploy` and `payer --send-to` waited for a block for ever
 
-Status: fixed. Case: revoke-never-gives-up. Found by an outside tester.
+**Status.** Fixed.
+
+Case: revoke-never-gives-up
+
+**Found by.** An outside tester.
 
 **How it showed.** Behind a node that passed no transaction on, they still waited after 40 epochs, and held the folder's lock.
 

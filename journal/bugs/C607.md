@@ -1,6 +1,10 @@
 # C607: a command whose execution node got stuck waited for ever
 
-Status: fixed. Case: stuck-node-hangs-command. Found by an outside tester.
+**Status.** Fixed.
+
+Case: stuck-node-hangs-command
+
+**Found by.** An outside tester.
 
 **How it showed.** After 110 epochs `pool bar` still said only "waiting for a block".
 

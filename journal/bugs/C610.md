@@ -1,6 +1,10 @@
 # C610: a first node with no final block held a command for ever, beside a healthy fallback
 
-Status: fixed. Case: no-final-block-hangs-command. Found by an outside tester.
+**Status.** Fixed.
+
+Case: no-final-block-hangs-command
+
+**Found by.** An outside tester.
 
 **How it showed.** `pool create` paid, and 40 epochs later still waited for finality, with no error.
 

@@ -1,6 +1,10 @@
 # C611: a node that made up parent blocks held a command for ever
 
-Status: fixed. Case: endless-walk-blocks-fallback. Found by an outside tester.
+**Status.** Fixed.
+
+Case: endless-walk-blocks-fallback
+
+**Found by.** An outside tester.
 
 **How it showed.** `pool log` had not ended after 7,784 requests, beside a healthy fallback.
 

@@ -1,6 +1,10 @@
 # C614: without finality the auto-replacer kept the folder's lock
 
-Status: fixed. Case: auto-replacer-blocks-exits. Found by an outside tester.
+**Status.** Fixed.
+
+Case: auto-replacer-blocks-exits
+
+**Found by.** An outside tester.
 
 **How it showed.** For 25 epochs `pool exit`, `pool vouch` and `pool hot-key` failed with `busy`.
 

@@ -1,6 +1,10 @@
 # L600: a command paid again each time a node answered "already known"
 
-Status: fixed. Case: known-transaction-drains-payer. Found by an outside tester.
+**Status.** Fixed.
+
+Case: known-transaction-drains-payer
+
+**Found by.** An outside tester.
 
 **How it showed.** Behind a gateway that hands each transaction on twice, `pool delegate` paid for 313 transactions within seconds. One lost answer cost two.
 

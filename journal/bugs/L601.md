@@ -1,6 +1,10 @@
 # L601: a command paid twice behind a back end that lags, and four times behind a node that hides transactions
 
-Status: fixed. Case: lagging-back-end-pays-twice. Found by an outside tester.
+**Status.** Fixed.
+
+Case: lagging-back-end-pays-twice
+
+**Found by.** An outside tester.
 
 **How it showed.** With nonces from a current node, and blocks from one three blocks behind, `pool bar` paid twice. A node that denied each transaction made a command pay four times.
 

@@ -1,6 +1,10 @@
 # L602: a command that was repeated before its block paid twice
 
-Status: fixed. Case: repeat-pays-twice, quick-repeat-pays-twice. Found by an outside tester.
+**Status.** Fixed.
+
+Case: repeat-pays-twice, quick-repeat-pays-twice
+
+**Found by.** An outside tester.
 
 **How it showed.** `pool bar` was killed after it had sent, and run again at once. Both records landed, and the second was void.
 

@@ -1,6 +1,10 @@
 # L603: a repeat before the block dropped a validator's scheduled fee recipient
 
-Status: fixed. Case: repeat-loses-scheduled-fee-recipient. Found by an outside tester.
+**Status.** Fixed.
+
+Case: repeat-loses-scheduled-fee-recipient
+
+**Found by.** An outside tester.
 
 **How it showed.** A change of graffiti was killed between its two records, and given again with other graffiti before the next block. It succeeded, and the fee recipient of epoch 5000 was gone.
 

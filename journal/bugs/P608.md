@@ -1,6 +1,10 @@
 # P608: a command never sent through its fallback node while the first answered reads
 
-Status: fixed. Case: fallback-unused-for-sending. Found by an outside tester.
+**Status.** Fixed.
+
+Case: fallback-unused-for-sending
+
+**Found by.** An outside tester.
 
 **How it showed.** With "txpool is full" from the first node, `pool bar` failed beside a healthy second.
 

@@ -1,6 +1,10 @@
 # W605: a command said "cannot send" of a mandate that then took effect
 
-Status: fixed. Case: sent-mandate-is-called-unsent. Found by an outside tester.
+**Status.** Fixed.
+
+Case: sent-mandate-is-called-unsent
+
+**Found by.** An outside tester.
 
 **How it showed.** The node took a transaction and then answered only 503. The command failed with no word that the record might land, and it did.
 

@@ -1,6 +1,10 @@
 # W609: a command asked for too little ether, or gave an empty payer no quote
 
-Status: fixed. Case: asked-ether-is-not-enough, empty-payer-gets-no-quote. Found by an outside tester.
+**Status.** Fixed.
+
+Case: asked-ether-is-not-enough, empty-payer-gets-no-quote
+
+**Found by.** An outside tester.
 
 **How it showed.** With just what it had asked for, `pool create` asked for more. On a private chain it failed with geth's raw error, and `--transactions` wrote no file.
 

@@ -1,6 +1,10 @@
 # W612: `pool replace` in a stall paid for needless mandates, and blamed healthy operators
 
-Status: fixed. Case: replace-reports-a-stall-that-is-over. Found by an outside tester.
+**Status.** Fixed.
+
+Case: replace-reports-a-stall-that-is-over
+
+**Found by.** An outside tester.
 
 **How it showed.** It ordered a move to each of three spares, waited the stall out, and then failed.
 

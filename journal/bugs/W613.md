@@ -1,6 +1,10 @@
 # W613: `pool create` before the deployment was final blamed four healthy operators
 
-Status: fixed. Case: create-before-final-deployment-fails. Found by an outside tester.
+**Status.** Fixed.
+
+Case: create-before-final-deployment-fails
+
+**Found by.** An outside tester.
 
 **How it showed.** It paid, waited for finality, and then failed, since no operator had a reading of the log.
 

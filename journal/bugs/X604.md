@@ -1,6 +1,10 @@
 # X604: a repeated `pool delegate` gave the folder two keys, each with the full limits
 
-Status: fixed. Case: repeated-delegate-doubles-limits. Found by an outside tester.
+**Status.** Fixed.
+
+Case: repeated-delegate-doubles-limits
+
+**Found by.** An outside tester.
 
 **How it showed.** After an interrupt and a repeat before the block, the folder had two delegations. A later cut of the limits reached only one.
 
