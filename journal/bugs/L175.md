@@ -6,6 +6,6 @@
 
 **Fix.** The command lists such a stop in the opening only once it has opened the key's keystore. An accepted one keeps its shares, and `pool exit` takes it by name.
 
-**Limits.** Only the command asks. A thief of the guardian can list such a stop, and a draft can be applied long after it was made.
+**Limits.** Only the command asks. A thief of the guardian can list such a stop. An old draft was [L533](L533.md).
 
 **Test.** `TestAMigrationErasesNoSharesWithoutTheKeystore`, which failed first.

@@ -143,6 +143,28 @@ func TestMigrations(t *testing.T) {
 	}
 }
 
+func TestBranches(t *testing.T) {
+	expectAll(t, successorsSign, map[branches]string{
+		{asksAfterTakeovers: true}: doubtsABranch,
+		{comparesHeights: true}:    noOverlap,
+		{forgetsOwnCopy: true}:     noOverlap,
+		{believesAnyEntry: true}:   haltsWithCause,
+		{clearsIdle: true}:         noOverlap,
+		{signsDropped: true}:       noOverlap,
+	})
+}
+
+func TestHalts(t *testing.T) {
+	expectAll(t, haltIsConfirmed, map[halts]string{
+		{haltInMemory: true}:   haltLasts,
+		{vouchesUnread: true}:  staysStopped,
+		{passLasts: true}:      staysStopped,
+		{haltsOutdated: true}:  haltCanHold,
+		{claimsAnyHalt: true}:  trueReport,
+		{fewConfirmHalt: true}: trueReport,
+	})
+}
+
 func TestLineages(t *testing.T) {
 	expectAll(t, opensPastAThief, map[lineages]string{
 		{ownGuardianOnly: true}: seesOpening,

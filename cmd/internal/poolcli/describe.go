@@ -24,7 +24,8 @@ func describeMandates(cmd *cobra.Command, mandates []mandate.Mandate, log *pools
 		order := &mandates[i].Order
 		summary := order.Summary()
 		cli.Say(cmd, "%d. %s", i+1, cli.Printable(summary))
-		for _, line := range slices.Concat(details(order), keysOf(order.Withdraw, log), keysOf(order.GiveUp, log)) {
+		keys := slices.Concat(keysOf(order.Withdraw, log), keysOf(order.GiveUp, log), keysOfOpening(order.OpenLane, log))
+		for _, line := range append(details(order), keys...) {
 			cli.Say(cmd, "     %s", cli.Printable(line))
 		}
 		if len(order.Stop) == 0 {

@@ -185,6 +185,7 @@ A file is stale once another mandate has entered the log since its draft. Then r
 	cmd.MarkFlagsMutuallyExclusive("send", "save")
 	cmd.MarkFlagsMutuallyExclusive("send", "save-each")
 	o.resharingFlags(cmd)
+	stops, passwords := finishStopFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := mandatefile.Load(args[0])
 		if err != nil {
@@ -195,6 +196,9 @@ A file is stale once another mandate has entered the log since its draft. Then r
 		}
 		if file.Mandates[0].Exit != nil {
 			return o.applyExits(cmd, file, exits)
+		}
+		if file.Mandates[0].OpenLane != nil {
+			return o.applyOpening(cmd, file, *stops, *passwords)
 		}
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
 			return p.apply(ctx, file)

@@ -2,6 +2,8 @@ package poolcli
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -9,6 +11,11 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/mandatefile"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/migration"
 )
 
@@ -31,11 +38,8 @@ changes nothing else.`,
 	overruled := cmd.Flags().StringArray("overrule-history", nil,
 		"drop the unproved histories of the imported validator with this `KEY`; if one is true, it can get SLASHED")
 	gone := cmd.Flags().StringArray("gone", nil,
-		"do not wait for the witness with this `NAME`; if it runs the earlier release afterwards, it counts as a liar")
-	// A stop's proof in the witnesses' log never expired, so it does not show that anybody has the key today.
-	stops := cmd.Flags().StringArray("finish-stop", nil,
-		"finish the logged stop of the key in this `KEYSTORE`, or of those in a folder; the members then erase their shares")
-	passwords := keystorePasswordFlag(cmd)
+		"do not wait for the operator with this `NAME`; if it runs the earlier release afterwards, it counts as a liar")
+	stops, passwords := finishStopFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		var choices migration.Choices
 		if choices.Accepted, err = parseKeys(*accepted); err != nil {
@@ -64,22 +68,80 @@ changes nothing else.`,
 					cli.Say(cmd, "These operators sign on, but take no part in a change until they upgrade: %s.", old.Names(outdated))
 				}
 			})
-			if err == nil {
-				cli.Return(cmd, p.terms())
-				cli.Say(cmd, "The pool is migrated. Have each operator destroy every disk image that holds the earlier release.")
+			if err != nil {
+				return err
 			}
-			for v := range p.State().Validators() {
-				if err == nil && v.Halted {
-					cli.Say(cmd, "Validator %v is HALTED, and misses its duties until `splitkey pool exit` has exited it.", v.PublicKey)
-				}
-			}
-			if err == nil && len(choices.Owned) > 0 {
-				cli.Say(cmd, "Keep those keystores, and DO NOT RUN their keys until `splitkey pool stop` has exported their history.")
-			}
-			return err
+			cli.Return(cmd, p.terms())
+			return p.sayMigrated(ctx, choices.Owned)
 		})
 	}
 	return cmd
+}
+
+// finishStopFlags are for a command that sends a migration. A stop's proof in the witnesses' log never expired, so it
+// does not show that anybody has the key today.
+func finishStopFlags(cmd *cobra.Command) (keystores, passwords *[]string) {
+	return cmd.Flags().StringArray("finish-stop", nil,
+		"let the migration finish the logged stop of the key in this `KEYSTORE`, or of those in a folder; "+
+			"the members then erase their shares"), keystorePasswordFlag(cmd)
+}
+
+func (o *poolOptions) applyOpening(cmd *cobra.Command, file *mandatefile.File, keystores, passwords []string) error {
+	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+		owned, err := p.ownedKeys(ctx, keystores, passwords)
+		if err != nil {
+			return err
+		}
+		if err := p.With(coordinator.Options{Owned: owned}).Apply(ctx, file); err != nil {
+			return err
+		}
+		cli.Return(cmd, outcomeResult{})
+		cli.Say(cmd, "The log has %s.", cli.Counted(len(file.Mandates), "mandate"))
+		return p.sayMigrated(ctx, owned)
+	})
+}
+
+func (p openPool) sayMigrated(ctx context.Context, owned []tbls.PublicKey) error {
+	cli.Say(p.cmd, "The pool is migrated. Have each operator destroy every disk image that holds the earlier release.")
+	if p.CheckHotKey() == nil {
+		cli.Say(p.cmd, "A migration replaces the hot key, so back up %s, and copy it to the pool's other folders.", p.Folder().Path(folder.KeyFile))
+	}
+	for _, halt := range p.Halts(ctx) {
+		if len(halt.Unconfirmed) == 0 {
+			cli.Say(p.cmd, "Validator %v is HALTED, and misses its duties until `splitkey pool exit` has exited it. "+
+				"NEVER RUN ITS KEY elsewhere.", halt.Key)
+			continue
+		}
+		var names []string
+		for _, id := range halt.Unconfirmed {
+			names = append(names, p.State().Operators[id].Name)
+		}
+		cli.Say(p.cmd, "Validator %v is HALTED, but MAY STILL SIGN, since these members have not confirmed that they have stopped: %s. "+
+			"NEVER RUN ITS KEY elsewhere, and exit it with `splitkey pool exit`.", halt.Key, strings.Join(names, ", "))
+	}
+	if len(owned) > 0 {
+		cli.Say(p.cmd, "Keep those keystores, and DO NOT RUN their keys until `splitkey pool stop` has exported their history.")
+	}
+	return p.sayOwedPolicies()
+}
+
+// keysOfOpening names the keys that an opening erases or halts. The log is the draft's, and may be nil.
+func keysOfOpening(order *mandate.OpenLane, log *poolstate.State) (lines []string) {
+	if order == nil || len(order.Unfinished)+len(order.Halted) == 0 {
+		return nil
+	}
+	if log == nil || log.OldEnd != order.End {
+		return []string{"This draft does not show which keys it halts, or whose shares it ERASES: ask for a new one."}
+	}
+	for v := range log.Validators() {
+		switch position := uint32(v.Position); {
+		case slices.Contains(order.Halted, position):
+			lines = append(lines, fmt.Sprintf("%v: halted for good", v.PublicKey))
+		case slices.Contains(order.Unfinished, position) && v.Stopped():
+			lines = append(lines, fmt.Sprintf("%v: its members ERASE their shares, so only its keystore is left", v.PublicKey))
+		}
+	}
+	return lines
 }
 
 // ownedKeys opens some keystores, since one whose password is lost holds no key.

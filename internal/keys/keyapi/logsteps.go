@@ -13,7 +13,7 @@ var (
 	Ending   = declare[None, poollog.Ending]("ending", maxWithEntries)
 	Fetch    = declare[poollog.Head, []poollog.Decided]("fetch", maxWithEntries) // what follows the caller's head
 
-	// The entries that takeovers have dropped from the operator's log, in the order of their heights.
+	// The entries that the operator has dropped for another branch, in the order of their heights.
 	ListDropped  = declare[None, []manifest.Digest]("list-dropped", maxWithEntries)
 	FetchDropped = declare[manifest.Digest, poollog.Decided]("fetch-dropped", maxWithEntries)
 )

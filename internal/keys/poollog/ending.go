@@ -30,10 +30,30 @@ func SignEnd(identity ed25519.PrivateKey, end manifest.Digest) manifest.Signatur
 	return SignVote(0, identity, End, 0, end).Signature
 }
 
-// ShowsNoMore reports whether the operator has all that it ever had, and claims nothing that a copy with this head lacks.
-func (e Ending) ShowsNoMore(head Head) bool {
-	return !e.Lost && (e.Head.Entry == head.Entry || head.AheadOf(e.Head))
+// Ancestry has the digests of one copy's entries by height, from the definition's on.
+type Ancestry []manifest.Digest
+
+// AncestryOf returns that of a pool's entries.
+func AncestryOf(pool manifest.Digest, entries []Decided) Ancestry {
+	ancestry := Ancestry{pool}
+	for i := range entries {
+		ancestry = append(ancestry, entries[i].Digest())
+	}
+	return ancestry
 }
+
+// Has reports whether the copy has all entries of one with this head. Heights do not show that, since a log can branch.
+func (a Ancestry) Has(head Head) bool {
+	return head.Height < uint64(len(a)) && a[head.Height] == head.Entry
+}
+
+// Lacking returns those of some entries that the copy lacks.
+func (a Ancestry) Lacking(entries []Decided) []Decided {
+	return slices.DeleteFunc(slices.Clone(entries), func(e Decided) bool { return a.Has(Head{Height: e.Height, Entry: e.Digest()}) })
+}
+
+// ShowsNoMore reports whether the operator has all that it ever had, and claims nothing that a copy lacks.
+func (e Ending) ShowsNoMore(than Ancestry) bool { return !e.Lost && than.Has(e.Head) }
 
 // After returns the locked entry if it follows another, and these witnesses have prepared it. The lock may be nil.
 func (l *Lock) After(entry manifest.Digest, witnesses manifest.Committee) *Entry {

@@ -90,8 +90,8 @@ func (r *revival) migrateAndStopACopy() (tbls.PublicKey, duty.Watermark) {
 	time.Sleep(4 * epoch)
 	live.connect()
 	hotKey := manifest.KeyOf(live.pool.Folder().HotKey())
-	if live.migrate(); live.pool.FinalState().HotKey.Key != hotKey {
-		r.Error("the migration has replaced a hot key that the witnesses take")
+	if live.migrate(); live.pool.FinalState().HotKey.Key == hotKey || live.pool.CheckHotKey() != nil {
+		r.Error("the migration has not given the folder a new hot key")
 	}
 	keystore := testpool.Must(os.ReadFile(live.Path("owner", "keystore.json")))
 	secrets := testpool.Must(migrate.DecryptKeystore(keystore, vault.PasswordOf("not-for-real-stake")))

@@ -99,7 +99,7 @@ func (p *pool) hear(
 		if a.further != nil {
 			return hearing{}, 0, a.further
 		}
-		if a.err == nil && a.from != p.keeper.Self.Member() && a.ShowsNoMore(r.old.head) {
+		if a.err == nil && a.from != p.keeper.Self.Member() && a.ShowsNoMore(r.old.digests) {
 			others++
 		}
 		if a.err != nil || !slices.Contains(r.old.witnesses, a.from) {
@@ -108,7 +108,7 @@ func (p *pool) hear(
 		if entry := a.Lock.After(r.old.head.Entry, r.old.witnesses); entry != nil {
 			heard.locked = append(heard.locked, entry.Sharings...)
 		}
-		if a.ShowsNoMore(r.old.head) {
+		if a.ShowsNoMore(r.old.digests) {
 			agreed++
 		}
 		if heard.done = agreed >= r.old.witnesses.Threshold(); heard.done && !isShort {

@@ -21,13 +21,13 @@ type oldLog struct {
 	witnesses manifest.Committee
 	lock      *poollog.Lock // our own, from before our upgrade
 	// By height, from the definition's on: each entry's digest, and where it ends in the file.
-	digests []manifest.Digest
+	digests poollog.Ancestry
 	ends    []int64
 }
 
 // readOldLog returns the old log's entries up to a gap or any damage, and where each ends.
 func (a *archive) readOldLog(pool manifest.Digest) (entries []poollog.Decided, old oldLog, _ error) {
-	old = oldLog{digests: []manifest.Digest{pool}, ends: []int64{0}}
+	old = oldLog{digests: poollog.Ancestry{pool}, ends: []int64{0}}
 	err := a.oldLog.scan(0, func(item []byte, next int64) bool {
 		entry, err := poollog.DecidedFormat.Decode(item)
 		if err != nil || entry.Previous != old.digests[len(entries)] {
@@ -63,6 +63,7 @@ func (a *archive) begin(definition manifest.PoolDefinition, genesis uint32, end 
 	}
 	notes := a.readNotes()
 	old.head, old.witnesses, old.lock = log.Head(), log.Witnesses, notes.Ballot.Lock
+	old.digests = old.digests[:log.Height+1]
 	return log.Begin(genesis, notes), old, cmp.Or(invalid, unread)
 }
 
@@ -86,15 +87,11 @@ func (a *archive) open(definition manifest.PoolDefinition, genesis uint32, end m
 	return r, unread
 }
 
-// saveOldLog puts a valid log in the place of ours. It keeps each entry of ours that a takeover has dropped, since
+// saveOldLog puts a valid log in the place of ours. It keeps each entry of ours that the other lacks, since
 // members may sign with a sharing that only such an entry names.
 func (a *archive) saveOldLog(ours, entries []poollog.Decided) error {
-	kept := 0
-	for kept < min(len(ours), len(entries)) && ours[kept].Digest() == entries[kept].Digest() {
-		kept++
-	}
-	if kept < len(ours) {
-		if err := saveEntries(a.oldDropped, append(a.readDropped(), ours[kept:]...)); err != nil {
+	if left := poollog.AncestryOf(manifest.Digest{}, entries).Lacking(ours); len(left) > 0 {
+		if err := saveEntries(a.oldDropped, append(a.readDropped(), left...)); err != nil {
 			return err
 		}
 	}
@@ -109,7 +106,7 @@ func saveEntries(file frameFile, entries []poollog.Decided) error {
 	return file.save(items...)
 }
 
-// readDropped returns the entries that takeovers have dropped, up to any damage.
+// readDropped returns the entries that we have dropped, up to any damage.
 func (a *archive) readDropped() (entries []poollog.Decided) {
 	_ = a.oldDropped.scan(0, func(item []byte, _ int64) bool {
 		entry, err := poollog.DecidedFormat.Decode(item)
@@ -155,7 +152,7 @@ func (p *pool) ownEnding(r *readings) poollog.Ending {
 // oldEntriesAfter answers keyapi.Fetch. It has nothing for a copy that ends in an entry which ours lacks.
 func (c call) oldEntriesAfter(theirs poollog.Head) (entries []poollog.Decided, failure error) {
 	old := c.brief().old
-	if theirs.Height >= old.head.Height || old.digests[theirs.Height] != theirs.Entry {
+	if theirs.Height >= old.head.Height || !old.digests.Has(theirs) {
 		return nil, nil
 	}
 	from, last := old.ends[theirs.Height], old.ends[old.head.Height]

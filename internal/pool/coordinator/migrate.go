@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -19,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/migration"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // syncLogs reads the lane. If that shows no opening, the command first asks the operators for the witnesses' log, once.
@@ -91,8 +93,9 @@ func (p *Pool) Unmigrated() *migration.OldLog {
 }
 
 // Migrate moves the pool's log from its witnesses to the chain, and waits until that is final. It does nothing more to a
-// pool that is migrated. It calls announce once nothing stands in the way. A folder gets a new hot key
-// unless it has the one that the witnesses go by.
+// pool that is migrated. It calls announce once nothing stands in the way.
+//
+// The pool always gets a new hot key. The old log does not show a revocation, and those who knew of one may be gone.
 func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vault.Cost, announce func(*migration.OldLog)) error {
 	if !p.Definition().HasOldLog() {
 		return errors.New("this pool began on the chain, and has nothing to migrate")
@@ -115,12 +118,13 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 	if err := cmp.Or(old.CheckTakeovers(p.folder.Path(), p.guardianFiles), err); err != nil {
 		return err
 	}
+	if err := old.CheckStops(order, choices.Owned, c.Payment.ExportTo != ""); err != nil {
+		return err
+	}
 	announce(old)
-	hotKey := c.State().HotKey.Key
-	if c.CheckHotKey() != nil || !old.WitnessesTake(ctx, p.folder.HotKey()) {
-		if hotKey, err = p.folder.MakeNextKey(cost); err != nil {
-			return err
-		}
+	hotKey, err := p.folder.MakeNextKey(cost)
+	if err != nil {
+		return err
 	}
 	order.HotKey = mandate.Ed25519(hotKey)
 	err = c.order(just(mandate.Order{OpenLane: order}))
@@ -130,4 +134,37 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 		return err
 	}
 	return c.settle()
+}
+
+// checkDraftedOpening holds an opening that was signed elsewhere to what is known today.
+func (c *command) checkDraftedOpening(mandates []mandate.Mandate) error {
+	for _, m := range mandates {
+		if old := c.Unmigrated(); m.OpenLane != nil && old != nil {
+			if err := cmp.Or(
+				old.CheckDraft(c.ctx, c.folder.Store, m.OpenLane),
+				old.CheckStops(m.OpenLane, c.options.Owned, c.Payment.ExportTo != ""),
+			); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Halt is a key that the migration has halted.
+type Halt struct {
+	Key tbls.PublicKey
+	// Unconfirmed is empty once 2f+1 members have stopped for good. Until then it has those that have not said so.
+	Unconfirmed []cluster.OperatorID
+}
+
+// Halts asks the members of each halted key whether they have stopped.
+func (p *Pool) Halts(ctx context.Context) (halts []Halt) {
+	halted := slices.Collect(p.State().Like(func(v *validator) bool { return v.Halted }))
+	var keys survey.Snapshot
+	p.newCommand(ctx).ask(func(conns *calls.Conns) { keys = survey.Holdings(conns, halted) })
+	for _, v := range halted {
+		halts = append(halts, Halt{v.PublicKey, migration.Unstopped(keys[v.ValidatorID])})
+	}
+	return halts
 }

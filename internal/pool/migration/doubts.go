@@ -26,6 +26,8 @@ type Doubt struct {
 	Why string
 	// Halts says that others may sign with the key. So if the guardian accepts it, it signs only its exit.
 	Halts bool
+
+	isSilence bool // nobody has shown anything against the key
 }
 
 func doubt(key tbls.PublicKey, why string) Doubt { return Doubt{Key: key, Why: why} }
@@ -132,7 +134,8 @@ func (l *OldLog) memberDoubts(
 		case len(moved) > 0:
 			doubts = append(doubts, doubtOfHolders(v.PublicKey, "a handover that the log lacks is shown by "+l.Names(moved)))
 		case len(silent) > cluster.Tolerated(len(v.Members())):
-			doubts = append(doubts, doubtOfHolders(v.PublicKey, "over f of its members do not answer: "+l.Names(silent)))
+			why := "over f of its members do not answer: " + l.Names(silent)
+			doubts = append(doubts, Doubt{Key: v.PublicKey, Why: why, Halts: true, isSilence: true})
 		case uncertified && canFinish(k) && v.Stopped() && !slices.Contains(owned, v.PublicKey):
 			doubts = append(doubts, doubt(v.PublicKey, "its stop is unfinished, and finishing that ERASES its shares. "+
 				"Give its keystore with --finish-stop. Accept it only if the keystore is lost: it can then only exit"))
@@ -181,16 +184,6 @@ func showsUnloggedMove(v *poolstate.Validator, holding *keyapi.Holding) bool {
 	last := holding.Certified[len(holding.Certified)-1]
 	isLogged := slices.ContainsFunc(v.Generations, func(g poolstate.Generation) bool { return g.Has(last) })
 	return !isLogged || v.Newest().Has(last) && holding.SigningLimit != nil
-}
-
-// droppedDoubts has the keys of which a takeover has dropped a sharing or a watermark that has not come back.
-// An operator may make such an entry up, and so only delays the migration until the guardian accepts the key.
-func (l *OldLog) droppedDoubts(ctx context.Context, s *store.Store) (doubts []Doubt, _ error) {
-	if l.State.Takeover == 0 {
-		return nil, nil
-	}
-	d, err := l.readDropped(ctx, s)
-	return d.doubts, err
 }
 
 // historyDoubts has the keys that would stop signing for a history that nobody has proved.

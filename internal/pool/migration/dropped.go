@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
-// dropped is what the store and the operators show of the entries that takeovers have dropped.
+// dropped is what the store and the operators show of the entries that the log has dropped.
 type dropped struct {
 	entries []poollog.Decided
 	doubts  []Doubt
@@ -30,7 +30,6 @@ type dropped struct {
 func (l *OldLog) CheckNoneDropped(ctx context.Context, s *store.Store, keys map[tbls.PublicKey]bool) error {
 	const refusal = "So nothing was imported: A KEY WITH TWO COMMITTEES GETS SLASHED. " +
 		"Only for keys of which you are sure that no operator has shares, see --risk-slashing"
-	l.hearRetired(ctx)
 	d, err := l.readDropped(ctx, s)
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
@@ -50,18 +49,10 @@ func (l *OldLog) CheckNoneDropped(ctx context.Context, s *store.Store, keys map[
 	return nil
 }
 
-// hearRetired takes the accounts of the former witnesses that Read has left alone.
+// hearRetired takes the accounts of the operators that Read has left alone. They may have seats on another branch.
 func (l *OldLog) hearRetired(ctx context.Context) {
 	ended := verified{turn: make(chan struct{}, 1), state: l.State, end: l.State.Entry}
-	var former []cluster.OperatorID
-	for _, witnesses := range l.formerWitnesses(nil) {
-		former = cluster.Union(former, witnesses.IDs())
-	}
-	for _, id := range slices.DeleteFunc(former, l.State.Serving) {
-		if account, err := l.hear(ctx, id, &ended); err == nil {
-			l.Accounts[id] = account
-		}
-	}
+	l.hearAll(ctx, slices.DeleteFunc(slices.Sorted(maps.Keys(l.State.Operators)), l.State.Serving), &ended)
 }
 
 // formerWitnesses returns each list that may have decided dropped entries: those before a takeover, and those that
@@ -77,81 +68,71 @@ func (l *OldLog) formerWitnesses(dropped []poollog.Decided) (lists []manifest.Co
 			witnesses = next
 		}
 	}
-	operators := maps.Clone(l.State.Operators) // a dropped entry may have given an id to another operator than the log has
-	for _, entry := range dropped {
-		if entry.Mandate != nil {
-			for _, record := range entry.Mandate.Admit {
-				operators[record.ID] = record
-			}
-		}
-	}
-	for _, entry := range dropped {
-		var named manifest.Committee
-		for _, id := range witnessesNamedBy(entry) {
-			member := operators[id].Member()
-			member.ID = id // also of one that nobody knows
-			named = append(named, member)
-		}
-		if named != nil {
-			lists = append(lists, named)
-		}
-	}
-	return lists
+	named := deciders{operators: maps.Clone(l.State.Operators), lists: lists}
+	named.follow(dropped...)
+	return named.lists
 }
 
-func witnessesNamedBy(entry poollog.Decided) []cluster.OperatorID {
-	switch {
-	case entry.Takeover() != nil:
-		return entry.Takeover().Witnesses
-	case entry.Mandate != nil:
-		return entry.Mandate.Witnesses
-	}
-	return nil
-}
-
+// readDropped gathers the entries of all branches but the log's.
+//
+// An entry needs its witnesses' votes, or one liar could have any key halted. But after a takeover nobody need have kept
+// the entries that name those witnesses, so every entry counts.
 func (l *OldLog) readDropped(ctx context.Context, s *store.Store) (dropped, error) {
+	l.hearRetired(ctx)
 	d, doubted := dropped{told: map[manifest.Member]bool{}}, map[tbls.PublicKey]bool{}
+	witnesses, seen := decidersOf(*l.State.Definition, l.Entries), map[manifest.Digest]bool{}
 	look := func(keeper string, entries []poollog.Decided) {
-		d.entries = append(d.entries, entries...)
 		for _, entry := range entries {
+			digest := entry.Digest()
+			if seen[digest] || l.State.Takeover == 0 && !witnesses.haveVotedFor(entry) {
+				continue
+			}
+			witnesses.follow(entry)
+			seen[digest], d.entries = true, append(d.entries, entry)
 			for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
 				if !l.State.Has(o) && !doubted[o.PublicKey] {
 					doubted[o.PublicKey] = true
-					d.doubts = append(d.doubts, doubtOfHolders(o.PublicKey, keeper+" has a sharing or a watermark of it that a takeover has dropped"))
+					d.doubts = append(d.doubts, doubtOfHolders(o.PublicKey, keeper+" has a sharing or a watermark of it on a branch that the log has left"))
 				}
 			}
 		}
 	}
 	stored, err := s.OldDropped()
-	look("the pool's store", stored)
-	fetched := map[manifest.Digest]bool{}
+	look("the pool's store", slices.Concat(stored, l.leftInFolder))
 	for _, id := range slices.Sorted(maps.Keys(l.Accounts)) {
-		entries, isAll := l.fetchDropped(ctx, id, fetched)
+		entries, isAll := l.fetchDropped(ctx, id, seen)
 		look(l.State.Operators[id].Name, entries)
 		d.told[l.State.Operators[id].Member()] = isAll
 	}
 	return d, err
 }
 
-// fetchDropped returns those of an operator's dropped entries that no other has given yet, as far as it answers.
+// fetchDropped returns an operator's entries that the log lacks, as far as it answers: those of its own copy, and those
+// that it has dropped and that were not seen yet. It asks in that order, since the operator may drop its copy meanwhile.
 func (l *OldLog) fetchDropped(
-	ctx context.Context, id cluster.OperatorID, fetched map[manifest.Digest]bool,
+	ctx context.Context, id cluster.OperatorID, seen map[manifest.Digest]bool,
 ) (entries []poollog.Decided, isAll bool) {
 	conn, _, hangUp, err := l.call(ctx, id)
 	if err != nil {
 		return nil, false
 	}
 	defer hangUp()
+	if !l.ancestry.Has(l.Accounts[id].Head) {
+		theirs, err := keyapi.FetchOldLog(conn, *l.State.Definition, nil, l.caller.Timeout)
+		if entries = l.ancestry.Lacking(theirs); err != nil {
+			return entries, false
+		}
+	}
 	listed, err := keyapi.ListDropped.AskOne(conn, keyapi.None{}, l.caller.Timeout)
 	if cmp.Or(err, listed.Err()) != nil {
-		return nil, false
+		return entries, false
 	}
-	for _, digest := range slices.DeleteFunc(listed.Answer, func(d manifest.Digest) bool { return fetched[d] }) {
+	for _, digest := range slices.DeleteFunc(listed.Answer, func(d manifest.Digest) bool { return seen[d] }) {
 		result, err := keyapi.FetchDropped.AskOne(conn, digest, l.caller.Timeout)
 		if cmp.Or(err, result.Err()) != nil || result.Answer.Digest() != digest {
 			return entries, false
 		}
-		fetched[digest], entries = true, append(entries, result.Answer)
+		entries = append(entries, result.Answer)
 	}
 	// One that has yet to follow the takeover has dropped nothing so far.
 	return entries, l.Accounts[id].Head.Takeover == l.State.Takeover

@@ -30,7 +30,10 @@ type OldLog struct {
 	// Accounts has each operator that has answered.
 	Accounts map[cluster.OperatorID]Account
 
-	caller calls.Caller
+	caller   calls.Caller
+	ancestry poollog.Ancestry // of Entries
+	// leftInFolder has the entries of the folder's copies that lie on another branch.
+	leftInFolder []poollog.Decided
 }
 
 // Account is what one operator says.
@@ -60,18 +63,27 @@ func Read(
 		if len(ids) == 0 || ctx.Err() != nil {
 			break
 		}
-		var mu sync.Mutex
-		fanout.Over(mostAtOnce, len(ids), func(i int) {
-			account, err := log.hear(ctx, ids[i], &best)
+		log.hearAll(ctx, ids, &best)
+		for _, id := range ids {
+			asked[id] = true
+		}
+	}
+	log.Entries, log.State, log.ancestry = best.entries, best.state, poollog.AncestryOf(definition.ID(), best.entries)
+	for _, entries := range copies {
+		log.leftInFolder = append(log.leftInFolder, log.ancestry.Lacking(entries)...)
+	}
+	return log, ctx.Err()
+}
+
+func (l *OldLog) hearAll(ctx context.Context, ids []cluster.OperatorID, best *verified) {
+	var mu sync.Mutex
+	fanout.Over(mostAtOnce, len(ids), func(i int) {
+		if account, err := l.hear(ctx, ids[i], best); err == nil {
 			mu.Lock()
 			defer mu.Unlock()
-			if asked[ids[i]] = true; err == nil {
-				log.Accounts[ids[i]] = account
-			}
-		})
-	}
-	log.Entries, log.State = best.entries, best.state
-	return log, ctx.Err()
+			l.Accounts[ids[i]] = account
+		}
+	})
 }
 
 // verified is the furthest valid copy so far.

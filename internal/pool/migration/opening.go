@@ -3,7 +3,6 @@ package migration
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -30,7 +29,7 @@ type Choices struct {
 	Overruled []tbls.PublicKey
 	// Owned keys are those whose keystores this command has opened. The members finish the stop of no other.
 	Owned []tbls.PublicKey
-	// Gone witnesses are not waited for. One that runs the earlier release afterwards counts as a liar.
+	// Gone operators are not waited for. A witness that runs the earlier release afterwards counts as a liar.
 	Gone []cluster.OperatorID
 }
 
@@ -45,7 +44,7 @@ var (
 func (l *OldLog) CheckHeard() error {
 	unheard := slices.DeleteFunc(l.State.Witnesses.IDs(), func(id cluster.OperatorID) bool {
 		account, answers := l.Accounts[id]
-		return answers && account.ShowsNoMore(l.State.Head())
+		return answers && account.ShowsNoMore(l.ancestry)
 	})
 	if len(unheard) > l.State.Witnesses.F() {
 		return fmt.Errorf("%w; these do not: %s", ErrUnheard, l.Names(unheard))
@@ -87,10 +86,10 @@ func (l *OldLog) Opening(ctx context.Context, s *store.Store, present duty.Epoch
 	if err != nil {
 		return nil, err
 	}
-	ofDropped, err := l.droppedDoubts(ctx, s)
-	doubts := slices.Concat(ofMembers, ofDropped, l.lockDoubts(), l.historyDoubts(order, present))
+	dropped, err := l.readDropped(ctx, s)
+	doubts := slices.Concat(ofMembers, dropped.doubts, l.lockDoubts(), l.historyDoubts(order, present))
 	order.Halted = l.halted(doubts)
-	return order, cmp.Or(err, ctx.Err(), choices.check(doubts))
+	return order, cmp.Or(err, ctx.Err(), choices.check(doubts), l.checkHaltsHold(order.Halted, choices.Gone))
 }
 
 // checkUpgraded waits for all, although 2f+1 would do, so that f may go back to an old image.
@@ -128,24 +127,6 @@ func (l *OldLog) signedEnds() (ends []mandate.SignedEnd, _ error) {
 			"if it can call the others: run this command again then", ErrFewEnds, l.Names(lacking))
 	}
 	return ends[:l.State.Witnesses.Threshold()], nil
-}
-
-// WitnessesTake reports whether each witness that answers takes a key as the pool's hot key. The log does not show that:
-// a new hot key was only a notice at the operators, until the next entry.
-func (l *OldLog) WitnessesTake(ctx context.Context, hotKey ed25519.PrivateKey) bool {
-	asHot := *l
-	asHot.caller.Key = hotKey
-	for _, id := range l.State.Witnesses.IDs() {
-		if _, answers := l.Accounts[id]; !answers {
-			continue
-		}
-		_, _, hangUp, err := asHot.call(ctx, id)
-		if err != nil {
-			return false
-		}
-		hangUp()
-	}
-	return true
 }
 
 // Lapsing says what ends with the old log, and must be ordered again.

@@ -157,7 +157,8 @@ var (
 	})
 	keyHalted = define(kind{
 		cause: "key_halted", severity: Critical, effect: blocking, title: "The migration has halted keys",
-		fix: "Other members may hold them than the log names, so they never sign again. Run `splitkey pool exit` for each.",
+		fix: "Other members may hold them than the log names, so each member stops for good once it has read the halt. " +
+			"One on v0.2.0 never reads it, so never run these keys elsewhere. Run `splitkey pool exit` for each.",
 	})
 	lockedOut = define(kind{
 		cause: "locked_out", severity: Critical, effect: blocking, title: "Validators are locked out while the chain does not finalise",
