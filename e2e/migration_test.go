@@ -72,6 +72,7 @@ func TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded(t *testing.T) 
 	f.do(thisRelease, slices.Concat([]string{"splitkey", "pool", "sign", "opening.json", "--yes"}, guardianFlags)...)
 	f.pool(thisRelease, "apply", "opening.json")
 	f.follow(migrateStep)
+	f.ok(os.WriteFile(f.path("copy", "pool.vault"), must(os.ReadFile(f.path("tidewell", "pool.vault"))), 0o600)) // the new hot key
 	if out := f.do(thisRelease, "splitkey", "pool", "status", "--dir", "copy"); strings.Contains(out, "NOT MIGRATED") {
 		f.Errorf("a copy of the folder has not found the migration:\n%s", out)
 	}
@@ -132,6 +133,33 @@ func TestScriptAPoolBearsARestartBesideADeadMemberBeforeItMigrates(t *testing.T)
 	idle := slices.DeleteFunc(f.overview().Validators, func(v chain.ValidatorResult) bool { return v.LastAttested > restart })
 	if len(idle) > 0 {
 		t.Errorf("%d keys have not attested since the restart", len(idle))
+	}
+}
+
+// Those programs cannot see a move on the lane, so whatever they sign, others may have signed too.
+func TestScriptImagesOfTheSecondReleaseSignNothingOnceThePoolMigrates(t *testing.T) {
+	second, witnesses := released.Commits[1], released.Operators[:3]
+	f := newFleet(t, second)
+	for _, name := range witnesses {
+		f.kill(name)
+		f.do(thisRelease, "cp", "-a", name, name+".image")
+		f.start(thisRelease, name)
+	}
+	f.restart(thisRelease, "dave")
+	f.restart(thisRelease, "erin")
+	f.follow(prepareStep)
+	f.follow(migrateStep)
+
+	f.kill("alice", "bob", "carol", "dave")
+	for _, name := range witnesses {
+		f.ok(os.RemoveAll(f.path(name)))
+		f.ok(os.Rename(f.path(name+".image"), f.path(name)))
+	}
+	f.start(second, witnesses...)
+	restart := f.overview().Epoch
+	f.eventually("five epochs have passed", func() bool { return f.overview().Epoch > restart+5 })
+	if voted := slices.DeleteFunc(f.overview().Validators, func(v chain.ValidatorResult) bool { return v.LastAttested <= restart }); len(voted) > 0 {
+		t.Errorf("the images have signed for %d keys", len(voted))
 	}
 }
 

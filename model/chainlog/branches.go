@@ -21,6 +21,7 @@ type branches struct {
 	forgetsOwnCopy     bool // it does not look at what the folder's copy loses
 	believesAnyEntry   bool // it takes a dropped entry that has no votes
 	clearsIdle         bool // before the opening, views clear a generation that has no recent plan
+	noDeadEnd          bool // after the opening, upgraded operators show nothing to the old program
 	signsDropped       bool // after the opening, members sign with a generation that the lane lacks
 }
 
@@ -56,6 +57,7 @@ type branchState struct {
 
 	opened, halted, shown bool
 	end                   branch
+	imageSigns            bool // the old program has passed a start check after the opening, although an upgraded operator answered
 }
 
 func (branches) start() branchState { return branchState{} }
@@ -74,6 +76,9 @@ func (m branches) steps(s branchState, take func(branchState, label)) {
 	}
 	if !s.away {
 		step(func(s *branchState) { s.first.follow(s.successors.on) }, "the witnesses fetch the successors' log")
+	}
+	if s.opened && s.successors.upgraded && !s.away {
+		step(func(s *branchState) { s.imageSigns = m.noDeadEnd }, "the witnesses start from images that have the old program")
 	}
 	if !s.first.upgraded {
 		m.oldSteps(s, step)
@@ -124,7 +129,7 @@ func (m branches) broken(s branchState) []string {
 		secondSign = secondSign && (!s.successors.upgraded && s.shown || s.successors.upgraded && !s.halted && (s.end == withTheMove || m.signsDropped))
 	}
 	return failing(map[string]bool{
-		noOverlap:      firstSign && secondSign,
+		noOverlap:      (firstSign || s.imageSigns) && secondSign,
 		doubtsABranch:  s.shown && !s.halted,
 		haltsWithCause: s.halted && !s.moved && s.end != takenOver,
 		successorsSign: s.opened && secondSign,

@@ -150,6 +150,7 @@ func TestBranches(t *testing.T) {
 		{forgetsOwnCopy: true}:     noOverlap,
 		{believesAnyEntry: true}:   haltsWithCause,
 		{clearsIdle: true}:         noOverlap,
+		{noDeadEnd: true}:          noOverlap,
 		{signsDropped: true}:       noOverlap,
 	})
 }

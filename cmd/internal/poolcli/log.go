@@ -140,7 +140,9 @@ func (p openPool) describeEvent(event logcopy.Event, names operatorNames) logged
 	if state.Time != 0 {
 		e.Time, e.Epoch = state.Time.Time().UTC(), state.EpochAt(state.Time.Time())
 	}
-	if event.Void != nil {
+	if event.IsEpilogue {
+		e.Kind, e.Summary = "epilogue", "the epilogue of the witnesses' log"
+	} else if event.Void != nil {
 		e.Void = event.Void.Error()
 	}
 	if entry == nil {

@@ -14,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/migration"
 )
@@ -24,7 +23,7 @@ func migrateCommand(o *poolOptions) *cobra.Command {
 		Use:   "migrate",
 		Short: "Move the log of a pool from its witnesses to the chain",
 		Long: `The operators upgrade when they like, and in any order. Once the witnesses have, this command has the guardian
-move their log to the chain, in one record. Before that, it says whom it waits for, and changes nothing.
+move their log to the chain. Before that, it says whom it waits for, and changes nothing.
 
 The validators sign throughout. Until the pool is migrated, this release shows its status and exits validators, but
 changes nothing else.`,
@@ -92,7 +91,7 @@ func (o *poolOptions) applyOpening(cmd *cobra.Command, file *mandatefile.File, k
 		if err != nil {
 			return err
 		}
-		if err := p.With(coordinator.Options{Owned: owned}).Apply(ctx, file); err != nil {
+		if err := p.ApplyOpening(ctx, file, owned); err != nil {
 			return err
 		}
 		cli.Return(cmd, outcomeResult{})
@@ -161,7 +160,8 @@ func (p openPool) sayUnmigrated(old *migration.OldLog) {
 	cli.Say(p.cmd, "The pool is NOT MIGRATED, so this release can change nothing but to exit validators. "+
 		"Run `splitkey pool migrate` once its witnesses have upgraded: %s.", old.Names(old.State.Witnesses.IDs()))
 	if p.State().Unexplained() {
-		cli.Say(p.cmd, "But its lane has an opening, so IT MAY HAVE MIGRATED, and all that answer may be from old backups.")
+		cli.Say(p.cmd, "But its lane has an opening, so IT MAY HAVE MIGRATED, and all that answer may be from old backups. %s.",
+			migration.FindOldLog)
 	}
 	if waiting := len(old.State.Waiting); waiting > 0 {
 		cli.Say(p.cmd, "WAITING, unless cancelled: %s in the witnesses' log. The earlier release shows and cancels those, "+

@@ -31,6 +31,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, FetchHeaders)
 	checkStep(t, FetchBody)
 	checkStep(t, Ending)
+	checkStep(t, OfferOldLog)
 	checkStep(t, Rehearse)
 	checkStep(t, Open)
 	checkStep(t, Deal)

@@ -6,8 +6,8 @@ import (
 )
 
 // The steps that read a pool's old log, for its migration. Anybody who knows the pool's id may ask them, with one question
-// in a request. Only the earlier release answers Standing, and only this one Ending. So no earlier build
-// takes an upgraded operator for a witness that can vote.
+// in a request. Only an upgraded operator answers Ending, and it answers Standing only with a dead end. So no earlier
+// build takes it for a witness that can vote.
 var (
 	Standing = declare[None, poollog.Standing]("standing", maxWithEntries)
 	Ending   = declare[None, poollog.Ending]("ending", maxWithEntries)
@@ -16,7 +16,13 @@ var (
 	// The entries that the operator has dropped for another branch, in the order of their heights.
 	ListDropped  = declare[None, []manifest.Digest]("list-dropped", maxWithEntries)
 	FetchDropped = declare[manifest.Digest, poollog.Decided]("fetch-dropped", maxWithEntries)
+
+	// OfferOldLog brings the whole old log, page by page from its first entry, to an operator that reports LacksOldLog.
+	OfferOldLog = declare[[]poollog.Decided, None]("offer-old-log", maxWithEntries)
 )
+
+// LacksOldLog is the Problem in the Readings of an operator whose old log does not lead to the lane's opening.
+const LacksOldLog = "not_migrated"
 
 // OfferBytes is how many bytes of entries to put in the answer to one Fetch.
 const OfferBytes = maxWithEntries / 2

@@ -31,7 +31,9 @@ type File struct {
 	// guardian can replace a hot key that is lost or stolen.
 	Notices []Sealed `codec:"4,sealed_notices"`
 	// Exits says what becomes of signed exits. It is nil for other orders, and in a draft of v0.3.0.
-	Exits   *ExitUse `codec:"100,exits"`
+	Exits *ExitUse `codec:"100,exits"`
+	// DeadEnd comes with an opening. The guardian signs it too, and `pool apply` puts it into the epilogue.
+	DeadEnd *poollog.Decided `codec:"110,dead_end"`
 	Unknown codec.Unknown
 }
 
@@ -98,6 +100,9 @@ func (f File) Text() []byte { return format.EncodeText(&f) }
 // Sign adds one guardian key's signature to each mandate, and seals each notice anew.
 func (f *File) Sign(guardian ed25519.PrivateKey) error {
 	mandate.SignAll(f.Mandates, guardian)
+	if len(f.Mandates) > 0 && f.Mandates[0].OpenLane != nil && f.DeadEnd.IsDeadEnd(f.Mandates[0].Pool) {
+		f.DeadEnd.Mandate.Sign(guardian)
+	}
 	f.Notices = nil
 	for _, m := range f.Mandates {
 		if !m.IsNotice() {

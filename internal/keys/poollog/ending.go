@@ -22,7 +22,9 @@ type Ending struct {
 	Lost bool  `codec:"3,lost"` // it knows that it has lost entries
 	// Signature is nil unless the operator is an upgraded witness, and has caught up since its start.
 	Signature *manifest.Signature `codec:"4,signature"`
-	Unknown   codec.Unknown
+	// Endorsement is an upgraded witness's vote for the dead end that names its copy's witnesses.
+	Endorsement manifest.Signature `codec:"100,dead_end_endorsement"`
+	Unknown     codec.Unknown
 }
 
 // SignEnd returns an upgraded witness's signature on the last entry of its copy.

@@ -15,6 +15,7 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, entryFormat)
 	samples.CheckFilled(t, DecidedFormat)
 	samples.CheckFilled(t, voteFormat)
+	samples.CheckFilled(t, EpilogueFormat)
 	samples.CheckFilled(t, stopFormat)
 	samples.CheckFilled(t, loggedImportFormat)
 	samples.CheckFilled(t, accusationFormat)

@@ -50,13 +50,12 @@ func TestADraftOfTheMigrationErasesSharesOnlyBesideTheKeystore(t *testing.T) {
 		if err := r.pool.Apply(r.ctx, file); err == nil || !strings.Contains(err.Error(), "--finish-stop") || !isHeld() {
 			r.Fatalf("with no keystore: got %v, want a refusal that leaves the shares", err)
 		}
-		owning := r.pool.With(coordinator.Options{Owned: keys})
-		owning.Payment.ExportTo = r.Path("transactions.json")
-		if err := owning.Apply(r.ctx, file); err == nil || !strings.Contains(err.Error(), "Leave out --transactions") {
+		r.pool.Payment.ExportTo = r.Path("transactions.json")
+		if err := r.pool.ApplyOpening(r.ctx, file, keys); err == nil || !strings.Contains(err.Error(), "Leave out --transactions") {
 			r.Errorf("for a wallet: got %v, want a refusal", err)
 		}
-		owning.Payment.ExportTo = ""
-		if r.must(owning.Apply(r.ctx, file)); isHeld() {
+		r.pool.Payment.ExportTo = ""
+		if r.must(r.pool.ApplyOpening(r.ctx, file, keys)); isHeld() {
 			r.Error("with the keystore, the stop is not finished")
 		}
 	})

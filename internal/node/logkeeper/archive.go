@@ -24,7 +24,7 @@ var (
 
 type storedRecord struct {
 	Lane   anchor.Lane `codec:"1,lane"`   // whose record it is
-	Record lane.Record `codec:"2,record"` // as the chain has it
+	Record lane.Record `codec:"2,record"` // as the chain has it, but with no body if an earlier record has the same
 	// Proved is our signature on an ownFold, if we have verified the proof of its switches after just the records before it.
 	Proved *manifest.Signature `codec:"3,proved"`
 }
@@ -91,7 +91,8 @@ func (a *archive) load(first *poolstate.State) (copied, error) {
 		if err != nil || stored.Lane != first.Lane.ID {
 			return false
 		}
-		if h := stored.Record.Header; len(stored.Record.Body) == int(h.Size) { // whoever uses a body checks its hash
+		h := stored.Record.Header
+		if _, isKnown := a.offsets[h.BodyHash]; !isKnown && len(stored.Record.Body) == int(h.Size) { // whoever uses a body checks its hash
 			a.offsets[h.BodyHash] = a.end
 		}
 		headers, ends, a.end = append(headers, stored.Record.Header), append(ends, next), next
@@ -115,6 +116,13 @@ func (a *archive) foldSaved(state *poolstate.State, at int64) (*poolstate.State,
 	stored, err := a.read(at)
 	if err != nil {
 		return state, err
+	}
+	if first, isSaved := a.offsets[stored.Record.Header.BodyHash]; isSaved && first < at && state.Wants(stored.Record.Header) {
+		original, err := a.read(first)
+		if err != nil {
+			return state, err
+		}
+		stored.Record.Body = original.Record.Body
 	}
 	next, _, err := state.ApplyWith(stored.Record, func(verify func() bool) bool {
 		verdict := ownFold{Lane: stored.Lane, Proved: state.Word.Next(stored.Record.Header)}
@@ -185,6 +193,16 @@ func (a *archive) body(hash duty.Root) ([]byte, error) {
 	return stored.Record.Body, err
 }
 
+// unsavedBody returns the body with a hash if we have it only in memory, or else nil.
+func (a *archive) unsavedBody(hash duty.Root) []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, isSaved := a.offsets[hash]; isSaved {
+		return nil
+	}
+	return a.loose[hash]
+}
+
 // hold keeps a body in memory until its record is saved, or has left the chain.
 func (a *archive) hold(hash duty.Root, body []byte) {
 	a.mu.Lock()
@@ -232,8 +250,12 @@ func (a *archive) saveRecords(final copied) error {
 	offsets := map[duty.Root]int64{}
 	for i := a.saved; i < final.list.Len(); i++ {
 		record := lane.Record{Header: final.list.Header(i)}
-		if body, err := a.body(record.Header.BodyHash); err == nil { // a stranger's body was never fetched
-			record.Body, offsets[record.Header.BodyHash] = body, a.end+int64(len(frames))
+		// Anybody can repeat a body, so only its first record has it. A stranger's own was never fetched.
+		hash := record.Header.BodyHash
+		if _, isRepeat := offsets[hash]; !isRepeat {
+			if record.Body = a.unsavedBody(hash); record.Body != nil {
+				offsets[hash] = a.end + int64(len(frames))
+			}
 		}
 		stored := storedRecord{Lane: final.state.Lane.ID, Record: record}
 		if word := final.list.TipAt(i + 1).Word; a.proved[word] && a.identity != nil {

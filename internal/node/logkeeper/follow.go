@@ -56,6 +56,9 @@ func (p *pool) update(ctx context.Context) {
 	if r.problem == nil && r.head.state.Unexplained() {
 		r.problem = poolstate.ErrOldLog
 	}
+	if r.head.state.Opened {
+		p.offered.Store(nil)
+	}
 	if ctx.Err() != nil {
 		return
 	}
@@ -248,6 +251,7 @@ func (p *pool) readHead(ctx context.Context, r *readings, node *execution.Client
 	if list.Len() < r.final.list.Len() || at.Time < r.mark.Time {
 		return nil // the node lags
 	}
+	defer p.scout(ctx, r, list, sources)
 	r.cutHead(r.head.list.Common(list))
 	for r.head.list.Len() < list.Len() {
 		if err := p.foldNext(ctx, r, list, sources); err != nil {

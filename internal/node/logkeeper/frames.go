@@ -16,7 +16,8 @@ import (
 
 // Layout: An operator's copy of a pool's log
 //
-// An operator's copy of a pool's log lies in `pools/`. ID is the pool's id in hex. All of it can be fetched again.
+// An operator's copy of a pool's log lies in `pools/`. ID is the pool's id in hex. All of it can be fetched again,
+// but an old log only from those who have kept it.
 // `ID.records` has a `stored record` for each final record, `ID.final` one `final reading`, and `ID.state` the signature on
 // an `own fold` with one `pool state` after it. `ID.pages` has no frames: 16 random bytes, and then packed pages. `ID.log`
 // has an old log, with one `decided entry` for each height from 1. In all these files each record follows its length (4),

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
@@ -51,7 +52,7 @@ const (
 	WrongChain   Cause = "wrong_chain"
 	NotDeployed  Cause = "not_deployed"
 	Contradicted Cause = "contradicted"
-	NotMigrated  Cause = "not_migrated"
+	NotMigrated  Cause = keyapi.LacksOldLog
 	LaterVersion Cause = "later_version"
 	Full         Cause = "full"
 	NodeFails    Cause = "node_fails"

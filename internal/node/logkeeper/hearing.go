@@ -2,7 +2,6 @@ package logkeeper
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -45,7 +44,7 @@ func (p *pool) followOldLog(ctx context.Context, r *readings) (reload bool) {
 		return true
 	}
 	epoch := r.first.EpochAt(p.keeper.Now())
-	isShort := errors.Is(r.problem, poolstate.ErrOldLog)
+	isShort := r.lacksOldLog()
 	if !isShort && r.hearing.done && r.hearing.epoch == epoch || time.Now().Before(p.oldLogDueAt) {
 		return false
 	}
@@ -80,8 +79,13 @@ func (p *pool) followOldLog(ctx context.Context, r *readings) (reload bool) {
 func (p *pool) hear(
 	ctx context.Context, r *readings, ours func() []poollog.Decided, isShort bool,
 ) (heard hearing, others int, further []poollog.Decided) {
-	asked := p.drawOperators(r.first)
-	asked = slices.DeleteFunc(asked, func(o manifest.OperatorRecord) bool { return r.old.witnesses.Has(o.ID) })
+	if offered := p.offered.Load(); offered != nil {
+		if further = p.ifFurther(r, *offered); further != nil {
+			return hearing{}, 0, further
+		}
+	}
+	asked := p.drawOperators(r, r.first)
+	asked = slices.DeleteFunc(asked, func(o manifest.OperatorRecord) bool { return slices.Contains(r.old.witnesses, o.Member()) })
 	for _, witness := range r.old.witnesses {
 		asked = append(asked, r.first.Operators[witness.ID])
 	}
@@ -99,7 +103,8 @@ func (p *pool) hear(
 		if a.further != nil {
 			return hearing{}, 0, a.further
 		}
-		if a.err == nil && a.from != p.keeper.Self.Member() && a.ShowsNoMore(r.old.digests) {
+		isListed := r.first.Operators[a.from.ID].Member() == a.from
+		if a.err == nil && isListed && a.from != p.keeper.Self.Member() && a.ShowsNoMore(r.old.digests) {
 			others++
 		}
 		if a.err != nil || !slices.Contains(r.old.witnesses, a.from) {
@@ -136,17 +141,22 @@ func (p *pool) askOf(ctx context.Context, r *readings, operator manifest.Operato
 	if a.Ending, a.err = keyapi.AskEnding(conn, welcome, CallTime); a.err != nil {
 		return a
 	}
-	wantsEnd := p.oldEnd != manifest.Digest{}
-	if !wantsEnd && !a.Head.AheadOf(r.old.head) {
-		return a
-	}
-	entries, _ := keyapi.FetchOldLog(conn, p.definition, ours(), CallTime) // a part may do
-	entries, hasEnd := poollog.UpTo(p.id, entries, p.oldEnd)
-	if len(entries) == 0 || entries[len(entries)-1].Digest() == r.old.head.Entry {
-		return a // a false claim must not cost us a check of the whole log
-	}
-	if log, err := poollog.Verify(p.definition, entries); err == nil && (hasEnd || !wantsEnd && log.Head().AheadOf(r.old.head)) {
-		a.further = entries
+	if p.oldEnd != (manifest.Digest{}) || a.Head.AheadOf(r.old.head) {
+		entries, _ := keyapi.FetchOldLog(conn, p.definition, ours(), CallTime) // a part may do
+		a.further = p.ifFurther(r, entries)
 	}
 	return a
+}
+
+// ifFurther returns as much of another copy as is to replace ours, or nil.
+func (p *pool) ifFurther(r *readings, entries []poollog.Decided) []poollog.Decided {
+	entries, hasEnd := poollog.UpTo(p.id, entries, p.oldEnd)
+	if len(entries) == 0 || entries[len(entries)-1].Digest() == r.old.head.Entry {
+		return nil // a false claim must not cost us a check of the whole log
+	}
+	wantsEnd := p.oldEnd != manifest.Digest{}
+	if log, err := poollog.Verify(p.definition, entries); err != nil || !hasEnd && (wantsEnd || !log.Head().AheadOf(r.old.head)) {
+		return nil
+	}
+	return entries
 }

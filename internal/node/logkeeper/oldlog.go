@@ -139,7 +139,12 @@ func (c call) fetchDropped(digest manifest.Digest) (poollog.Decided, error) {
 func (c call) ending(keyapi.None) (poollog.Ending, error) {
 	r := c.brief()
 	ending := c.ownEnding(r)
-	if r.hearing.done && !ending.Lost && slices.Contains(r.old.witnesses, c.keeper.Self.Member()) {
+	if !slices.Contains(r.old.witnesses, c.keeper.Self.Member()) {
+		return ending, nil
+	}
+	deadEnd := poollog.DeadEnd(c.id, r.old.witnesses.IDs())
+	ending.Endorsement = poollog.SignVote(0, c.keeper.Identity, poollog.Endorse, 0, deadEnd.Digest()).Signature
+	if r.hearing.done && !ending.Lost {
 		ending.Signature = new(poollog.SignEnd(c.keeper.Identity, r.old.head.Entry))
 	}
 	return ending, nil
@@ -149,11 +154,14 @@ func (p *pool) ownEnding(r *readings) poollog.Ending {
 	return poollog.Ending{Head: r.old.head, Lock: r.old.lock, Lost: p.keeper.HasHadMore(p.id, r.old.head)}
 }
 
-// oldEntriesAfter answers keyapi.Fetch. It has nothing for a copy that ends in an entry which ours lacks.
+// oldEntriesAfter answers keyapi.Fetch. For a copy that ours does not continue, it has at most the dead end.
 func (c call) oldEntriesAfter(theirs poollog.Head) (entries []poollog.Decided, failure error) {
 	old := c.brief().old
 	if theirs.Height >= old.head.Height || !old.digests.Has(theirs) {
-		return nil, nil
+		if deadEnd := c.deadEndFor(); deadEnd != nil {
+			entries = append(entries, *deadEnd)
+		}
+		return entries, nil
 	}
 	from, last := old.ends[theirs.Height], old.ends[old.head.Height]
 	err := c.archive.oldLog.scan(from, func(item []byte, next int64) bool {

@@ -29,6 +29,10 @@ type readings struct {
 	// comparedIn is the last epoch in which f+1 other operators have shown no more of the old log, or nil.
 	comparedIn *duty.Epoch
 
+	scout   *poollog.Scout // only the pool's own goroutine uses it
+	scouted lane.List
+	deadEnd *poollog.Decided
+
 	first *poolstate.State // before any record
 
 	final      copied

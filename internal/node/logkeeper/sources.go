@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/lane"
@@ -18,19 +17,35 @@ import (
 // operatorsAsked is how many operators one reading may call. The next reading draws others.
 const operatorsAsked = 3
 
-// drawOperators returns a few of the pool's other operators.
-func (p *pool) drawOperators(state *poolstate.State) (drawn []manifest.OperatorRecord) {
+// drawOperators returns a few of the pool's other operators. While we cannot read on, all that our state names may be
+// gone. So we then also draw from those of which we know in other ways.
+func (p *pool) drawOperators(r *readings, state *poolstate.State) []manifest.OperatorRecord {
 	if p.keeper.Dial == nil {
 		return nil
 	}
-	ids := slices.DeleteFunc(slices.Collect(maps.Keys(state.Operators)), func(id cluster.OperatorID) bool { return state.Retired[id] })
-	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	for ; len(ids) > 0 && len(drawn) < operatorsAsked; ids = ids[1:] {
-		if record := state.Operators[ids[0]]; record.Identity != p.keeper.Self.Identity {
-			drawn = append(drawn, record)
+	known := map[manifest.Key]manifest.OperatorRecord{}
+	meet := func(records ...manifest.OperatorRecord) {
+		for _, record := range records {
+			if earlier, isKnown := known[record.Identity]; !isKnown || earlier.MovedAt < record.MovedAt {
+				known[record.Identity] = record
+			}
 		}
 	}
-	return drawn
+	for id, record := range state.Operators {
+		if !state.Retired[id] {
+			meet(record)
+		}
+	}
+	if r.problem != nil && p.keeper.Acquaintances != nil {
+		meet(p.keeper.Acquaintances(p.id)...)
+	}
+	if r.lacksOldLog() && r.scout != nil {
+		meet(r.scout.Operators...)
+	}
+	delete(known, p.keeper.Self.Identity)
+	drawn := slices.Collect(maps.Values(known))
+	rand.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+	return drawn[:min(len(drawn), operatorsAsked)]
 }
 
 // sources returns where to fetch records: from some nodes, and then from a few operators, for what the nodes have let
@@ -40,7 +55,7 @@ func (p *pool) sources(r *readings, nodes ...*execution.Client) (sources []lane.
 		sources = append(sources, node)
 	}
 	var open []*keyapi.Conn
-	for _, operator := range p.drawOperators(r.head.state) {
+	for _, operator := range p.drawOperators(r, r.head.state) {
 		var once sync.Once
 		var conn *keyapi.Conn
 		var err error

@@ -68,7 +68,8 @@ func FixOf(cause logkeeper.Cause) string {
 		return "Compare the execution node's finalised block with another node's. If the node is right, stop the operator, " +
 			"delete the pool's files that end in .records, .final and .state from pools/, and start it again."
 	case logkeeper.NotMigrated:
-		return "If the pool is migrated, one of its other operators must be reachable. If not, ask it to run `splitkey pool migrate`."
+		return "If the pool is migrated, one of its other operators must be reachable and have the old log, or the pool must run " +
+			"`splitkey pool resume`. If not, ask it to run `splitkey pool migrate`."
 	case logkeeper.LaterVersion:
 		return "Upgrade Splitkey."
 	case logkeeper.Full:

@@ -79,7 +79,11 @@ func storedLogs(dir string, contents *sharedb.Contents) map[manifest.Digest]shar
 
 // enclosedPatterns names what a backup holds beside the vault. The slashing store is left out, since a copy of it is
 // out of date by the next duty. The pools' logs and Izar's tables are public, and come back from the chain and the peers.
-var enclosedPatterns = []string{ConfigFile, RecordFile, PoolsDir + "/*.json", RelaysDir + "/*.json", addressbook.File}
+// But a log that witnesses have kept is on no chain, and no lane of such a pool can be read without it.
+var enclosedPatterns = []string{
+	ConfigFile, RecordFile, PoolsDir + "/*.json", RelaysDir + "/*.json", addressbook.File,
+	PoolsDir + "/*.log", PoolsDir + "/*.dropped",
+}
 
 func filesToEnclose(dir string) (files []sharedb.EnclosedFile, _ error) {
 	for _, pattern := range enclosedPatterns {

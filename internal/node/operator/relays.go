@@ -185,3 +185,27 @@ func (o *operator) probe(record manifest.OperatorRecord) error {
 
 // CheckReach implements monitor.Operator.
 func (o *operator) CheckReach(ctx context.Context) forwarder.Reach { return o.forwarders.Check(ctx) }
+
+// acquaintances returns our fellow members in a pool, and the first forwarders. It leaves out a forwarder that another
+// pool lists, since a call would tell it this pool's id.
+func (o *operator) acquaintances(pool manifest.Digest) (records []manifest.OperatorRecord) {
+	contents, fellows := o.shareDB.Contents(), map[manifest.Key]bool{}
+	for _, v := range contents.Validators {
+		if newest := v.Newest(); newest.Pool == pool {
+			for _, member := range newest.Members {
+				fellows[member.Identity] = true
+			}
+		}
+	}
+	for _, peer := range contents.Peers {
+		if fellows[peer.Identity] {
+			records = append(records, peer)
+		}
+	}
+	for _, path := range manifest.Files(filepath.Join(o.dir, RelaysDir)) {
+		if record, err := manifest.LoadOperatorRecord(path); err == nil && !o.logs.Lists(record.Identity) {
+			records = append(records, record)
+		}
+	}
+	return records
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -29,16 +30,28 @@ func (c *command) syncLogs(ctx context.Context, sources logcopy.Sources) error {
 	err := c.log.Sync(ctx, c.Execution, sources)
 	for end := poolstate.WantedEnd(err); !c.State().Opened && !c.soughtEnds[end]; end = poolstate.WantedEnd(err) {
 		c.soughtEnds[end] = true
-		if err := c.readOldLog(ctx, end); err != nil {
+		if err := c.readOldLog(ctx, end, nil); err != nil {
 			return err
 		}
 		err = c.log.Sync(ctx, c.Execution, sources)
+		if !errors.Is(err, poolstate.ErrOldLog) && !c.State().Unexplained() {
+			continue
+		}
+		if scout, _ := c.log.Scout(ctx); scout != nil && len(scout.Operators) > 0 { // a part of the lane may do
+			if err := c.readOldLog(ctx, end, scout.Operators); err != nil {
+				return err
+			}
+			err = c.log.Sync(ctx, c.Execution, sources)
+		}
+	}
+	if errors.Is(err, poolstate.ErrOldLog) {
+		return fmt.Errorf("%w. %s", err, migration.FindOldLog)
 	}
 	return err
 }
 
 // readOldLog goes by the old log up to an entry, or with zero by the furthest copy.
-func (c *command) readOldLog(ctx context.Context, end manifest.Digest) (err error) {
+func (c *command) readOldLog(ctx context.Context, end manifest.Digest, others []manifest.OperatorRecord) (err error) {
 	c.Progress("reading the witnesses' log", 0, 1)
 	ours, err := c.log.OldLog()
 	if err != nil {
@@ -48,7 +61,7 @@ func (c *command) readOldLog(ctx context.Context, end manifest.Digest) (err erro
 	if published, err := clusterfile.Load(c.folder.Path(folder.ClusterFile)); err == nil { // or the operators have it all
 		copies = append(copies, published.Old)
 	}
-	if c.oldLog, err = migration.Read(ctx, c.Definition(), c.readerOf, end, copies...); err != nil {
+	if c.oldLog, err = migration.ReadBeyond(ctx, c.Definition(), c.readerOf, others, end, copies...); err != nil {
 		return err
 	}
 	if c.oldLog.State.Entry == c.State().OldEnd {
@@ -92,8 +105,8 @@ func (p *Pool) Unmigrated() *migration.OldLog {
 	return p.oldLog
 }
 
-// Migrate moves the pool's log from its witnesses to the chain, and waits until that is final. It does nothing more to a
-// pool that is migrated. It calls announce once nothing stands in the way.
+// Migrate moves the pool's log from its witnesses to the chain, and waits until that is final. A pool that is
+// migrated gets only an epilogue, if it lacks one. It calls announce once nothing stands in the way.
 //
 // The pool always gets a new hot key. The old log does not show a revocation, and those who knew of one may be gone.
 func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vault.Cost, announce func(*migration.OldLog)) error {
@@ -106,7 +119,7 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 	}
 	old := c.Unmigrated()
 	if old == nil {
-		return c.settle()
+		return c.migrateAgain()
 	}
 	if c.State().Unexplained() {
 		return fmt.Errorf("%w, and nothing was changed. This folder and the operators that answer may be from old backups: "+
@@ -127,13 +140,43 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 		return err
 	}
 	order.HotKey = mandate.Ed25519(hotKey)
+	deadEnd := c.signedDeadEnd(old)
+	if err := c.foreseeEpilogue(deadEnd); err != nil {
+		return err
+	}
 	err = c.order(just(mandate.Order{OpenLane: order}))
+	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
+		unsigned.File.DeadEnd = deadEnd
+	}
 	if errors.Is(err, poolstate.ErrOpened) { // by a rival, or by a run that was killed
-		return p.newCommand(ctx).settle()
+		c = p.newCommand(ctx)
 	} else if err != nil {
 		return err
 	}
-	return c.settle()
+	return c.finishMigration(deadEnd)
+}
+
+// migrateAgain is for a lane that is open: an earlier run may have been killed before its epilogue, or have written none.
+func (c *command) migrateAgain() error {
+	scout, err := c.log.Scout(c.ctx)
+	if err != nil {
+		return err
+	}
+	if scout.DeadEnd != nil || len(c.guardians) == 0 {
+		return c.finishMigration(nil)
+	}
+	if err := c.readOldLog(c.ctx, c.State().OldEnd, nil); err != nil {
+		return err
+	}
+	return c.finishMigration(c.signedDeadEnd(c.oldLog))
+}
+
+// ApplyOpening is Apply for a migration that was signed on other machines. Owned is as in migration.Choices.
+func (p *Pool) ApplyOpening(ctx context.Context, signed *mandatefile.File, owned []tbls.PublicKey) error {
+	if err := p.With(Options{owned: owned}).Apply(ctx, signed); err != nil {
+		return err
+	}
+	return p.newCommand(ctx).finishMigration(signed.DeadEnd)
 }
 
 // checkDraftedOpening holds an opening that was signed elsewhere to what is known today.
@@ -142,7 +185,7 @@ func (c *command) checkDraftedOpening(mandates []mandate.Mandate) error {
 		if old := c.Unmigrated(); m.OpenLane != nil && old != nil {
 			if err := cmp.Or(
 				old.CheckDraft(c.ctx, c.folder.Store, m.OpenLane),
-				old.CheckStops(m.OpenLane, c.options.Owned, c.Payment.ExportTo != ""),
+				old.CheckStops(m.OpenLane, c.options.owned, c.Payment.ExportTo != ""),
 			); err != nil {
 				return err
 			}

@@ -145,6 +145,9 @@ func (p *Pool) Rebalance(ctx context.Context) (_ *report.Outcome, passedOver int
 func (p *Pool) Resume(ctx context.Context) (*report.Outcome, error) {
 	c, err := p.beginWithSeats(ctx)
 	if err == nil {
+		err = c.offerOldLog()
+	}
+	if err == nil {
 		err = c.confirmSoonUnlessMoving()
 	}
 	if err != nil {

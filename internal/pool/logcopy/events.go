@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
@@ -13,6 +14,8 @@ type Event struct {
 	poolstate.Outcome
 	After *poolstate.State
 	Final bool
+	// IsEpilogue says that the record is void by design: see poollog.Epilogue.
+	IsEpilogue bool
 }
 
 // Events folds the log again, and yields each record up to the head. An error is the last that it yields.
@@ -45,6 +48,7 @@ func (c *Copy) eventAfter(state *poolstate.State, copies map[duty.Root]int) (eve
 	if err != nil {
 		return event, err
 	}
+	event.IsEpilogue = state.Definition.HasOldLog() && poollog.ReadEpilogue(state.Lane, record.Body) != nil
 	event.Final = state.Records < c.final.Records
 	event.After, event.Outcome, err = state.ApplyWith(record, func(verify func() bool) bool {
 		// Proofs are nearly all of a fold's cost, and the head has verified that of each record which counts.

@@ -23,6 +23,9 @@ import (
 // mostAtOnce is how many operators are called at once.
 const mostAtOnce = 64
 
+// FindOldLog is the advice for a folder that has not got the old log from any operator that it knows.
+const FindOldLog = "Copy cluster.json here from a folder of the pool that has followed the migration"
+
 // OldLog is the furthest copy of a pool's old log that anybody has shown, and what the operators say of their own.
 type OldLog struct {
 	Entries []poollog.Decided
@@ -49,6 +52,14 @@ func Read(
 	ctx context.Context, definition manifest.PoolDefinition, callerFor func(manifest.Roster) calls.Caller,
 	end manifest.Digest, copies ...[]poollog.Decided,
 ) (*OldLog, error) {
+	return ReadBeyond(ctx, definition, callerFor, nil, end, copies...)
+}
+
+// ReadBeyond is Read for a reader that also asks some operators which no copy so far names.
+func ReadBeyond(
+	ctx context.Context, definition manifest.PoolDefinition, callerFor func(manifest.Roster) calls.Caller,
+	others []manifest.OperatorRecord, end manifest.Digest, copies ...[]poollog.Decided,
+) (*OldLog, error) {
 	best := verified{turn: make(chan struct{}, 1), state: poollog.NewState(definition), end: end}
 	for _, entries := range copies {
 		best.consider(entries)
@@ -60,6 +71,12 @@ func Read(
 		ids := slices.DeleteFunc(slices.Sorted(maps.Keys(log.caller.Operators)), func(id cluster.OperatorID) bool {
 			return asked[id] || !best.state.Serving(id)
 		})
+		for _, record := range others {
+			if !asked[record.ID] && !slices.Contains(ids, record.ID) || record.MovedAt > log.caller.Operators[record.ID].MovedAt {
+				log.caller.Operators[record.ID], ids = record, cluster.Union(ids, []cluster.OperatorID{record.ID})
+			}
+		}
+		others = nil
 		if len(ids) == 0 || ctx.Err() != nil {
 			break
 		}

@@ -1,0 +1,81 @@
+package logkeeper
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
+// This file has what the old log needs after the migration: a way back to an operator that has lost it, and its dead
+// end for a disk image that still runs v0.2.0.
+
+// lacksOldLog reports whether the lane has an opening that our old log does not explain.
+func (r *readings) lacksOldLog() bool { return errors.Is(r.problem, poolstate.ErrOldLog) }
+
+// scout reads a migrated pool's lane for its dead end, and for operators that have the old log if we lack that.
+func (p *pool) scout(ctx context.Context, r *readings, list lane.List, sources []lane.Source) {
+	isOpened := r.head.state.Opened
+	if !p.definition.HasOldLog() || !isOpened && !r.lacksOldLog() {
+		return
+	}
+	if r.scout == nil {
+		r.scout = poollog.NewScout(r.first)
+	}
+	for next := r.scouted.Common(list); next < list.Len(); next++ {
+		if isOpened && (r.deadEnd != nil || next >= r.head.list.Len()) {
+			return // we need no more, or the fold has yet to fetch it
+		}
+		if h := list.Header(next); r.scout.Wants(h) {
+			body, err := p.archive.body(h.BodyHash)
+			if err != nil && !isOpened {
+				if body, err = lane.FetchBody(ctx, r.first.Lane.ID, h, sources...); err != nil {
+					return // the next reading tries again
+				}
+			}
+			r.scout.Read(body)
+		}
+		r.scouted, r.deadEnd = list.Prefix(next+1), r.scout.DeadEnd
+	}
+}
+
+// deadEndFor returns the dead end if the caller is one of the pool's operators, or else nil.
+func (c call) deadEndFor() *poollog.Decided {
+	if c.pool == nil {
+		return nil
+	}
+	if r := c.brief(); r != nil && r.directory.lists(c.caller) {
+		return r.deadEnd
+	}
+	return nil
+}
+
+// standingAt answers keyapi.Standing with the head of a copy that has followed the dead end. The caller can never fetch
+// that far, so it takes this for no witness's word.
+func standingAt(deadEnd *poollog.Decided) func(keyapi.None) (poollog.Standing, error) {
+	head := poollog.Head{Takeover: deadEnd.Takeover().Number, Height: deadEnd.Height, Entry: deadEnd.Digest()}
+	return func(keyapi.None) (poollog.Standing, error) { return poollog.Standing{Head: head}, nil }
+}
+
+// takeOffer answers keyapi.OfferOldLog. It keeps the pages so far for the pool's own goroutine, which judges them.
+func (c call) takeOffer(page []poollog.Decided) (none keyapi.None, _ error) {
+	if !c.brief().lacksOldLog() || len(page) == 0 {
+		return none, nil
+	}
+	var entries []poollog.Decided
+	if before := c.offered.Load(); before != nil && page[0].Height > 1 {
+		entries = *before
+	}
+	entries = slices.Concat(entries, page)
+	if _, err := poollog.Verify(c.definition, entries); err != nil {
+		return none, err
+	}
+	c.offered.Store(&entries)
+	wait.Signal(c.wake)
+	return none, nil
+}
