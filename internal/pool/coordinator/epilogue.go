@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"maps"
 	"slices"
 
@@ -46,17 +48,20 @@ func (c *command) finishMigration(deadEnd *poollog.Decided) error {
 	}
 	if scout.Lacks(deadEnd) {
 		call, err := c.epilogue(c.folder.HotKey(), deadEnd)
+		if err == nil {
+			err = c.sender.Transact(c.ctx, "old log's epilogue", call)
+		}
 		if err != nil {
 			return err
 		}
-		if err := c.sender.Transact(c.ctx, "old log's epilogue", call); err != nil {
-			return err
-		}
-		if err := c.read(); err != nil {
-			return err
-		}
 	}
-	return c.settle()
+	if err := c.settle(); err != nil {
+		return err
+	}
+	if scout, err := c.log.Scout(c.ctx); err != nil || scout.Lacks(deadEnd) {
+		return cmp.Or(err, errors.New("the pool is migrated, but the chain lacks the old log's epilogue: run this command again"))
+	}
+	return nil
 }
 
 // signedDeadEnd returns the old log's dead end, with the signatures of the guardian's keys that are at hand, or nil.
