@@ -40,7 +40,7 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 			_, _ = node.CurrentSlot(cmd.Context())
 		}
 		if err == nil && !*yes {
-			err = confirmExits(cmd, cli.Counted(len(exits), "validator"))
+			err = confirmExits(cmd, cli.Counted(len(onePerValidator(exits)), "validator"))
 		}
 		if err != nil {
 			return err
@@ -53,14 +53,19 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 }
 
 // broadcast sends every exit before it looks into any refusal, since exits may be needed in a hurry.
+// Of several exits for one index it tries each until one is taken, since an early exit may be void.
 func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []deposits.Exit, result *exitsResult) error {
-	taken, refused := 0, map[duty.ValidatorIndex]error{}
+	taken, refused := map[duty.ValidatorIndex]bool{}, map[duty.ValidatorIndex]error{}
 	err := cli.InParallel(cmd, "sending exits", 1, len(exits), func(i int) error {
 		e := exits[i]
+		if taken[e.Message.Index] {
+			return ctx.Err()
+		}
 		if err := node.SubmitExit(ctx, e.Message.Epoch, e.Message.Index, e.Signature); err != nil {
 			refused[e.Message.Index] = err
 		} else {
-			taken++
+			taken[e.Message.Index] = true
+			delete(refused, e.Message.Index)
 			result.add(e, exitEntry{State: exitSent})
 		}
 		return ctx.Err()
@@ -68,12 +73,12 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 	if err != nil {
 		return fmt.Errorf("not all exits were sent; run this again: %w", err)
 	}
-	cli.Say(cmd, "The beacon node took %s.", cli.Counted(taken, "exit"))
+	cli.Say(cmd, "The beacon node took %s.", cli.Counted(len(taken), "exit"))
 	untaken := maps.Clone(refused)
 	if needless := dropNeedless(ctx, node, refused); needless > 0 {
 		cli.Say(cmd, "Passed over %s that an earlier exit has ended, or is about to.", cli.Counted(needless, "validator"))
 	}
-	for _, e := range exits {
+	for _, e := range onePerValidator(exits) {
 		if err := refused[e.Message.Index]; err != nil {
 			result.add(e, exitEntry{State: exitRefused, Reason: err.Error()})
 		} else if untaken[e.Message.Index] != nil {
@@ -105,4 +110,14 @@ func dropNeedless(ctx context.Context, node *beacon.Client, refused map[duty.Val
 		maps.DeleteFunc(refused, func(index duty.ValidatorIndex, _ error) bool { return pooled[index] })
 	}
 	return before - len(refused)
+}
+
+func onePerValidator(exits []deposits.Exit) (firsts []deposits.Exit) {
+	seen := map[duty.ValidatorIndex]bool{}
+	for _, e := range exits {
+		if !seen[e.Message.Index] {
+			firsts, seen[e.Message.Index] = append(firsts, e), true
+		}
+	}
+	return firsts
 }

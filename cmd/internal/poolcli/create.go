@@ -89,7 +89,7 @@ So a script names each batch with --batch: a batch is planned once, whenever and
 			return cli.Usage.Wrap(err)
 		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
-			if err := p.ReadAndConfirm(ctx); err != nil {
+			if err := p.ReadForNewSeats(ctx); err != nil {
 				return err
 			}
 			if len(members) == 0 {

@@ -17,7 +17,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
@@ -181,15 +180,11 @@ After a theft, send no deposit for a validator that is listed as exited: the thi
 }
 
 func (p openPool) showWorkOf(key manifest.Key) error {
-	work := delegatedWork{Key: key, Revoked: p.State().Revoked(key)}
-	for v := range p.State().Like(func(v *poolstate.Validator) bool { return v.Newest() != nil }) {
-		if v.CreatedBy == key {
-			work.Created = append(work.Created, v.PublicKey)
-		}
-		if v.ExitedBy == key {
-			work.Exited = append(work.Exited, v.PublicKey)
-		}
+	created, exited, err := p.WorkOf(key)
+	if err != nil {
+		return err
 	}
+	work := delegatedWork{Key: key, Revoked: p.State().Revoked(key), Created: created, Exited: exited}
 	if !work.Revoked && p.State().Delegation(key) == nil && len(work.Created)+len(work.Exited) == 0 {
 		return fmt.Errorf("the log knows no delegated key %v", key) // an empty list would read as good news
 	}

@@ -47,7 +47,7 @@ No validator that has a key changes its address.
 			if len(args) > 0 {
 				err = p.AddWithdrawalAddress(ctx, address)
 			} else {
-				err = p.ReadAndConfirm(ctx)
+				err = p.ReadLog(ctx)
 			}
 			if err != nil {
 				return err

@@ -97,10 +97,12 @@ a guardian whose keys nobody can open can never be replaced, and no validator co
 			return err
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			if err := p.keepThreshold(ctx, &guardian); err != nil {
-				return err
+			if cmd.Flags().Changed("threshold") {
+				err = p.SetGuardian(ctx, guardian)
+			} else {
+				err = p.SetGuardianKeys(ctx, guardian.Keys)
 			}
-			if err := p.SetGuardian(ctx, guardian); err != nil {
+			if err != nil {
 				return err
 			}
 			inForce := p.State().Guardian
@@ -110,24 +112,6 @@ a guardian whose keys nobody can open can never be replaced, and no validator co
 		})
 	}
 	return cmd
-}
-
-// keepThreshold lets no default replace a threshold that somebody has chosen.
-func (p openPool) keepThreshold(ctx context.Context, next *manifest.Guardian) error {
-	if p.cmd.Flags().Changed("threshold") {
-		return nil
-	}
-	if err := p.ReadAndConfirm(ctx); err != nil {
-		return err
-	}
-	switch present := p.State().Guardian; {
-	case len(present.Keys) == len(next.Keys):
-		next.Threshold = present.Threshold
-	case present.Threshold != len(present.Keys)/2+1:
-		return fmt.Errorf("the present guardian is %d of %d keys, so give --threshold for the %d new ones",
-			present.Threshold, len(present.Keys), len(next.Keys))
-	}
-	return nil
 }
 
 func hotKeyCommand(o *poolOptions) *cobra.Command {

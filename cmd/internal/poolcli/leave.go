@@ -255,7 +255,7 @@ All of the pool's beacon nodes must agree, and so must those of f+1 members. Nam
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			urls, _ := o.beaconURLs() // withPool has read them
-			if len(slices.Compact(slices.Sorted(slices.Values(urls)))) < 2 && !*oneNode {
+			if countServers(urls) < 2 && !*oneNode {
 				return errors.New("if the members use your only beacon node too, its word alone would erase keys: " +
 					"name a second node with --beacon, or see --one-node; nothing was changed")
 			}

@@ -231,8 +231,12 @@ func (p openPool) apply(ctx context.Context, file *mandatefile.File) error {
 	if len(mandates[0].TopUp) > 0 {
 		cli.Say(p.cmd, "To get the deposits, run `splitkey pool top-up` again. It needs no guardian now.")
 	}
-	if len(mandates[0].Cancel)+len(mandates[0].Revoke) > 0 {
-		return nil // the folder need not have the hot key
+	if mandates[0].Vouch != nil {
+		sayVouched(p.cmd, p.State().Vouched)
+	}
+	if !coordinator.OpensMoves(mandates) && mandates[0].OpenLane == nil && len(mandates[0].Retire) == 0 {
+		p.sayWaiting(p.Waiting())
+		return nil
 	}
 	return p.reportResumed(p.ResumeOrdered(ctx))
 }

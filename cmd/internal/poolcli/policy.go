@@ -121,7 +121,7 @@ With public keys, give those validators a fee recipient or graffiti of their own
 	policyFlags(cmd, &given)
 	from := cmd.Flags().Uint64("from-epoch", 0,
 		"the first epoch of the new policy (default: five epochs ahead, so that it is final by then; "+
-			"a day ahead if the guardian is offline)")
+			"19 with --transactions; a day more if the guardian is offline)")
 	// Has one policy govern these validators again. Off, since it drops their own, with its fee recipient. Turn it on
 	// when they no longer need one. Its gain was not measured, and it has no journal entry.
 	followPool := cmd.Flags().Bool("follow-pool", false,
@@ -274,12 +274,16 @@ A member whose store is newer than its share refuses.
 			epoch, err := p.Vouch(ctx)
 			if err == nil {
 				cli.Return(cmd, vouchResult{epoch})
-				cli.Say(cmd, "Vouched for every process that started before epoch %d. "+
-					"From the next epoch, `splitkey pool status` shows who still waits.", epoch)
+				sayVouched(cmd, epoch)
 			}
 			return err
 		})
 	}
 	cli.Returns[vouchResult](cmd)
 	return cmd
+}
+
+func sayVouched(cmd *cobra.Command, epoch duty.Epoch) {
+	cli.Say(cmd, "Vouched for every process that started before epoch %d. "+
+		"From the next epoch, `splitkey pool status` shows who still waits.", epoch)
 }

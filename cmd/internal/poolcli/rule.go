@@ -46,18 +46,19 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, spares []cluster.OperatorID) error {
 			rule.Spares = spares
-			if !*withdraw {
-				if err := p.keepRestOfRule(ctx, &rule); err != nil {
+			if *withdraw {
+				if err := p.SetRule(ctx, rule); err != nil {
 					return err
 				}
-			}
-			if err := p.SetRule(ctx, rule); err != nil {
-				return err
-			}
-			if *withdraw {
 				cli.Return(cmd, autoreplace.Report{})
 				cli.Say(cmd, "The pool has no auto-replace policy now.")
 				return nil
+			}
+			err := p.ChangeRule(ctx, func(present *mandate.AutoReplacePolicy) (mandate.AutoReplacePolicy, error) {
+				return keepRestOfRule(rule, present, changed)
+			})
+			if err != nil {
+				return err
 			}
 			look, err := p.Look(ctx)
 			if err != nil {
@@ -80,11 +81,10 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 var errNoSpares = errors.New("name the spares with --spares, or end the rule with --withdraw")
 
 // keepRestOfRule fills in from the present rule what the flags do not name.
-func (p openPool) keepRestOfRule(ctx context.Context, rule *mandate.AutoReplacePolicy) error {
-	if err := p.ReadLog(ctx); err != nil {
-		return err
-	}
-	if present, changed := p.State().Rule, p.cmd.Flags().Changed; present != nil {
+func keepRestOfRule(
+	rule mandate.AutoReplacePolicy, present *mandate.AutoReplacePolicy, changed func(flag string) bool,
+) (mandate.AutoReplacePolicy, error) {
+	if present != nil {
 		if !changed("spares") {
 			rule.Spares = present.Spares
 		}
@@ -96,9 +96,9 @@ func (p openPool) keepRestOfRule(ctx context.Context, rule *mandate.AutoReplaceP
 		}
 	}
 	if len(rule.Spares) == 0 {
-		return errNoSpares
+		return rule, errNoSpares
 	}
-	return nil
+	return rule, nil
 }
 
 // printRule says what the auto-replace policy calls for, if the pool has one.

@@ -82,6 +82,8 @@ type differenceResult struct {
 	Ignored  cli.List[string]           `json:"ignored_columns"`
 	Applied  bool                       `json:"applied"` // the pool is now as the file says
 	Epoch    duty.Epoch                 `json:"from_epoch,omitempty"`
+	// CustomersSaved is also set if the policies still wait for the guardian or a wallet.
+	CustomersSaved bool `json:"customers_saved"`
 }
 
 func applySettingsCommand(o *poolOptions) *cobra.Command {
@@ -218,8 +220,8 @@ func (p openPool) printChanges(d settings.Difference) {
 
 func (p openPool) applySettings(ctx context.Context, result *differenceResult, from coordinator.SettingsEpochs) error {
 	first, err := p.ApplySettings(ctx, result.Changes, from)
-	_, isDrafted := errors.AsType[*coordinator.UnsignedError](err)
-	if (err == nil || isDrafted) && slices.ContainsFunc(result.Changes, ofCustomer) {
+	if (err == nil || coordinator.IsHandedOn(err)) && slices.ContainsFunc(result.Changes, ofCustomer) {
+		result.CustomersSaved = true
 		cli.Say(p.cmd, "The customers are saved. Back up %s.", p.Folder().Path(folder.CustomersFile))
 	}
 	if err != nil {

@@ -27,11 +27,13 @@ type File struct {
 	Mandates []mandate.Mandate `codec:"1,mandates"` // in their order
 	// Log is the pool's log up to the draft, if that reshares, withdraws or gives up. It shows who holds each key now.
 	Log *clusterfile.Log `codec:"3,log"`
-	// Notices has a record for each notice, with the signatures so far, under the seal of the last signer. So the
-	// guardian can replace a hot key that is lost or stolen.
+	// Notices has a record for each notice and signer, with the signatures up to that signer's, the latest first.
+	// So the guardian can replace a hot key that is lost or stolen.
 	Notices []Sealed `codec:"4,sealed_notices"`
 	// Exits says what becomes of signed exits. It is nil for other orders, and in a draft of v0.3.0.
 	Exits *ExitUse `codec:"100,exits"`
+	// Discarded has a validator id of each plan that `pool discard` gives up along with the mandates.
+	Discarded []manifest.Digest `codec:"101,discarded_plans"`
 	// DeadEnd comes with an opening. The guardian signs it too, and `pool apply` puts it into the epilogue.
 	DeadEnd *poollog.Decided `codec:"110,dead_end"`
 	Unknown codec.Unknown
@@ -98,12 +100,16 @@ func (f *File) checkShape() error {
 func (f File) Text() []byte { return format.EncodeText(&f) }
 
 // Sign adds one guardian key's signature to each mandate, and seals each notice anew.
+// It keeps the seals of other keys, since a machine with no log cannot tell whether its own key is the guardian's.
 func (f *File) Sign(guardian ed25519.PrivateKey) error {
 	mandate.SignAll(f.Mandates, guardian)
+	f.Notices = slices.DeleteFunc(slices.Clone(f.Notices), func(sealed Sealed) bool {
+		sealer, _ := lane.ClaimedSealer(anchor.Header{Seal: sealed.Seal})
+		return sealer == lane.Ed25519Sealer(manifest.KeyOf(guardian))
+	})
 	if len(f.Mandates) > 0 && f.Mandates[0].OpenLane != nil && f.DeadEnd.IsDeadEnd(f.Mandates[0].Pool) {
 		f.DeadEnd.Mandate.Sign(guardian)
 	}
-	f.Notices = nil
 	for _, m := range f.Mandates {
 		if !m.IsNotice() {
 			continue
@@ -112,22 +118,22 @@ func (f *File) Sign(guardian ed25519.PrivateKey) error {
 		if err != nil {
 			return err
 		}
-		f.Notices = append(f.Notices, Sealed{record.Seal, record.Body})
+		f.Notices = slices.Insert(f.Notices, 0, Sealed{record.Seal, record.Body})
 	}
 	return nil
 }
 
-// Record returns the sealed record of one of the file's notices, for a pool's lane. It fails unless that record holds
-// the very mandate that the file shows.
-func (f *File) Record(l lane.Lane, notice *mandate.Mandate) (anchor.Append, error) {
-	at := slices.IndexFunc(f.Notices, func(sealed Sealed) bool {
-		entry, err := poolstate.ReadEntry(l, sealed.Body)
-		return err == nil && entry.Mandate != nil && entry.Mandate.Digest() == notice.Digest()
-	})
-	if at < 0 {
-		return anchor.Append{}, errors.New("no guardian key has sealed the notice for this pool: run `splitkey pool sign`")
+// Record returns the sealed record of one of the file's notices. It fails unless that record holds the very mandate that
+// the file shows, under the seal of a key of the pool's present guardian.
+func (f *File) Record(state *poolstate.State, notice *mandate.Mandate) (anchor.Append, error) {
+	for _, sealed := range f.Notices {
+		record := anchor.Append{Lane: state.Lane.ID, Seal: sealed.Seal, Body: sealed.Body}
+		entry, err := poolstate.ReadEntry(state.Lane, sealed.Body)
+		if err == nil && entry.Mandate != nil && entry.Mandate.Digest() == notice.Digest() && state.IsGuardianSeal(record, notice) {
+			return record, nil
+		}
 	}
-	return anchor.Append{Lane: l.ID, Seal: f.Notices[at].Seal, Body: f.Notices[at].Body}, nil
+	return anchor.Append{}, errors.New("no guardian key has sealed the notice for this pool: run `splitkey pool sign` with a present one")
 }
 
 // StateBefore returns the state that the file's chained mandates follow, or nil if the file has no log.

@@ -33,13 +33,13 @@ func TestAnOfflineGuardianReplacesALostHotKey(t *testing.T) {
 	})).InEpoch(10)
 	hotKey := manifest.KeyOf(testpool.Key("new"))
 	file := &File{Mandates: testpool.Must(pool.State.Draft(pool.Now, pool.State.NewHotKey(hotKey, pool.Now)))}
-	if _, err := file.Record(pool.State.Lane, &file.Mandates[0]); err == nil {
+	if _, err := file.Record(pool.State, &file.Mandates[0]); err == nil {
 		t.Error("an unsigned file has a record")
 	}
 	for i, want := range []error{mandate.ErrNoQuorum, nil} {
 		testpool.Must(0, file.Sign(keys[i]))
 		file = testpool.Must(carried(t, file))
-		if void := pool.Land(testpool.Must(file.Record(pool.State.Lane, &file.Mandates[0]))); !errors.Is(void, want) {
+		if void := pool.Land(testpool.Must(file.Record(pool.State, &file.Mandates[0]))); !errors.Is(void, want) {
 			t.Errorf("with %d signatures: %v", i+1, void)
 		}
 	}
@@ -47,7 +47,7 @@ func TestAnOfflineGuardianReplacesALostHotKey(t *testing.T) {
 		t.Error("the hot key is not replaced")
 	}
 	file.Mandates[0].HotKey.Number++
-	if _, err := file.Record(pool.State.Lane, &file.Mandates[0]); err == nil {
+	if _, err := file.Record(pool.State, &file.Mandates[0]); err == nil {
 		t.Error("the file shows one notice, and gives the record of another")
 	}
 }
@@ -113,7 +113,7 @@ func FuzzMandateFile(f *testing.F) {
 		_ = file.Sign(testpool.GuardianKey)
 		for _, m := range file.Mandates {
 			_ = m.Summary()
-			_, _ = file.Record(pool.State.Lane, &m)
+			_, _ = file.Record(pool.State, &m)
 		}
 	})
 }

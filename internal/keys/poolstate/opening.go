@@ -1,6 +1,7 @@
 package poolstate
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,6 +92,11 @@ func (s *State) opensForOthers(h anchor.Header, m *mandate.Mandate) bool {
 func (s *State) sealedBy(guardian manifest.Guardian, h anchor.Header) bool {
 	sealer, _ := s.Lane.Sealer(h)
 	return slices.ContainsFunc(guardian.Keys, func(key manifest.Key) bool { return sealer == lane.Ed25519Sealer(key) })
+}
+
+// IsGuardianSeal reports whether a notice's record is sealed by a key of the guardian that must sign the notice.
+func (s *State) IsGuardianSeal(record anchor.Append, notice *mandate.Mandate) bool {
+	return s.sealedBy(s.signersOf(notice), anchor.Header{BodyHash: sha256.Sum256(record.Body), Seal: record.Seal})
 }
 
 // checkOpener fails for an opening that one guardian must sign and another has sealed. Other readers pass over that.

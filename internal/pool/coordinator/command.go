@@ -40,8 +40,9 @@ type command struct {
 
 	planned  []mandate.NewKey // those of the stored plan, which the log may have by now
 	funded   map[manifest.Digest]bool
-	ledger   *deposits.Ledger // nil until it is needed
-	mandates []*sender.Record // those that must become final for the command to succeed
+	ledger   *deposits.Ledger  // nil until it is needed
+	mandates []*sender.Record  // those that must become final for the command to succeed
+	enacted  []mandate.Mandate // the last that it has tried to send
 
 	izarCertificates map[tbls.PublicKey]*izarkey.Certificate // nil unless the command moves validators
 
@@ -110,13 +111,14 @@ func (c *command) syncOnce(ctx context.Context) error {
 	return c.folder.FollowHotKey(c.State().HotKey.Key)
 }
 
-// begin is how a command that changes the pool begins.
-func (p *Pool) begin(ctx context.Context) (*command, error) {
+// begin is how a command that changes the pool begins. It confirms the ripe mandates that the command needs, and those
+// for which the guardian's keys are at hand.
+func (p *Pool) begin(ctx context.Context, needed ...ripeChoice) (*command, error) {
 	c := p.newCommand(ctx)
-	return c, c.begin()
+	return c, c.begin(needed...)
 }
 
-func (c *command) begin() error {
+func (c *command) begin(needed ...ripeChoice) error {
 	if err := c.read(); err != nil {
 		return err
 	}
@@ -127,7 +129,7 @@ func (c *command) begin() error {
 		return err
 	}
 	// What waits stays in the status, and a command that needs it says so. Only a file for a wallet cannot be passed over.
-	err := c.confirmRipe()
+	err := c.confirmRipe(append(needed, c.isBackedByKeys)...)
 	if _, isExported := errors.AsType[*sender.ExportedError](err); isExported || c.ctx.Err() != nil {
 		return err
 	}
@@ -135,8 +137,8 @@ func (c *command) begin() error {
 }
 
 // beginWithSeats is begin for a command that counts or changes seats.
-func (p *Pool) beginWithSeats(ctx context.Context) (*command, error) {
-	c, err := p.begin(ctx)
+func (p *Pool) beginWithSeats(ctx context.Context, needed ...ripeChoice) (*command, error) {
+	c, err := p.begin(ctx, needed...)
 	if err != nil {
 		return c, err
 	}

@@ -163,21 +163,32 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	// The plan goes first. It would look like a new one once its moves are withdrawn.
-	planned := len(c.planner().Planned)
-	if err := p.folder.DropPlan(); err != nil {
-		return 0, err
-	}
+	planned := c.planner().Planned
 	err = c.orderForGood(func() ([]mandate.Order, error) {
 		open := filter(c.State().InOrder(), func(v *validator) bool { return v.Open != nil })
 		givenUp := filter(c.current(lost), func(v *validator) bool { return !v.GivenUp })
 		count = max(count, len(open)+len(givenUp))
 		return []mandate.Order{{Withdraw: validatorIDsOf(open)}, {GiveUp: validatorIDsOf(givenUp)}}, nil
 	})
-	if err != nil || count == 0 {
-		return planned, err
+	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned && len(planned) > 0 {
+		unsigned.File.Discarded = []manifest.Digest{planned[0].ValidatorID}
 	}
-	return planned + count, c.publish(nil)
+	if err != nil {
+		return 0, err
+	}
+	return len(planned) + count, p.folder.DropPlan()
+}
+
+// dropPlansOf gives up the plan if it has one of these validators.
+func (c *command) dropPlansOf(validatorIDs []manifest.Digest) error {
+	named := map[manifest.Digest]bool{}
+	for _, id := range validatorIDs {
+		named[id] = true
+	}
+	if !slices.ContainsFunc(c.planned, func(key mandate.NewKey) bool { return named[key.ValidatorID] }) {
+		return nil
+	}
+	return c.folder.DropPlan()
 }
 
 // lostKeys returns the validator ids of those of some validators that may be given up.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,9 +36,53 @@ func (p *Pool) Waiting() (all []report.WaitingMandate) {
 	return all
 }
 
+// ripeChoice says which of the mandates that have waited out the delay a command confirms.
+type ripeChoice func(poolstate.Waiting) bool
+
+func allRipe(poolstate.Waiting) bool { return true }
+
+// forNewSeats chooses what an order for new seats may name, so that even its draft needs them in force.
+func forNewSeats(w poolstate.Waiting) bool {
+	return len(w.Mandate.Admit) > 0 || w.Mandate.WithdrawalAddress != nil
+}
+
+// isBackedByKeys chooses what any writing command confirms. Without the guardian that is nothing, since such a command
+// only drafts. A new guardian can no longer be cancelled once it is confirmed, so that takes one of its own keys.
+func (p *Pool) isBackedByKeys(w poolstate.Waiting) bool {
+	if w.Mandate.Guardian == nil {
+		return p.HasQuorum()
+	}
+	next := w.Mandate.Guardian.Plain()
+	added := filter(next.Keys, func(key manifest.Key) bool { return !slices.Contains(p.State().Guardian.Keys, key) })
+	return p.missingKeys(next) <= 0 || p.missingKeys(manifest.Guardian{Keys: added, Threshold: 1}) <= 0
+}
+
+// Confirmed returns the mandates that have been put in force since the pool was opened, by its own commands.
+func (p *Pool) Confirmed() []report.WaitingMandate { return p.confirmed }
+
 // ReadAndConfirm is ReadLog, and then confirms the mandates that have waited out the delay, if we have the hot key.
-func (p *Pool) ReadAndConfirm(ctx context.Context) error {
-	c, err := p.begin(ctx)
+func (p *Pool) ReadAndConfirm(ctx context.Context) error { return p.readAndConfirm(ctx, allRipe) }
+
+// ReadForNewSeats is ReadAndConfirm for admissions and withdrawal addresses only.
+func (p *Pool) ReadForNewSeats(ctx context.Context) error { return p.readAndConfirm(ctx, forNewSeats) }
+
+// ReadOperators reads the log if one of some names is no operator's in our copy. If that operator's admission has waited
+// out the delay, it is confirmed.
+func (p *Pool) ReadOperators(ctx context.Context, names []string) error {
+	if _, unknown := p.OperatorIDs(names); unknown == nil {
+		return nil
+	}
+	isNamed := func(r manifest.OperatorRecord) bool {
+		return slices.Contains(names, r.Name) || slices.Contains(names, fmt.Sprint(r.ID))
+	}
+	if err := p.ReadLog(ctx); err != nil || !slices.ContainsFunc(p.waitingForAdmission(), isNamed) {
+		return cmp.Or(err, p.CheckCurrent())
+	}
+	return p.readAndConfirm(ctx, func(w poolstate.Waiting) bool { return slices.ContainsFunc(w.Mandate.Admit, isNamed) })
+}
+
+func (p *Pool) readAndConfirm(ctx context.Context, chosen ripeChoice) error {
+	c, err := p.begin(ctx, chosen)
 	if errors.Is(err, ErrNotHot) {
 		return nil
 	}
@@ -47,26 +92,35 @@ func (p *Pool) ReadAndConfirm(ctx context.Context) error {
 	return c.sender.Settle(ctx)
 }
 
-// confirmRipe sends the second record of each mandate whose delay has passed by the head's block, and so by any later one.
-func (c *command) confirmRipe() error {
+// confirmRipe sends the second record of each chosen mandate whose delay has passed by the head's block, and so by any later one.
+func (c *command) confirmRipe(choices ...ripeChoice) error {
+	if c.folder.OnlyReads() {
+		return nil
+	}
+	var ripe []report.WaitingMandate
 	trial := c.State()
 	var entries []poolstate.Entry
 	for _, w := range trial.Waiting {
 		entry := poolstate.Entry{Expiry: trial.Expiry(time.Now()), Confirm: &w.Digest}
-		if c.log.HeadTime().Before(c.State().RipeAt(w)) {
+		if c.log.HeadTime().Before(c.State().RipeAt(w)) || !slices.ContainsFunc(choices, func(chosen ripeChoice) bool { return chosen(w) }) {
 			continue
 		}
 		// One mandate can end another, as a new guardian does.
 		if next, void := trial.Try(&entry, time.Now()); void == nil {
-			trial, entries = next, append(entries, entry)
+			trial, entries, ripe = next, append(entries, entry), append(ripe, describeWaiting(c.State(), w))
 		}
 	}
-	if len(entries) == 0 || c.folder.ReadOnly() {
+	if len(entries) == 0 {
 		return nil
 	}
 	records, err := c.sender.Send(c.ctx, c.folder.HotKey(), entries...)
 	if err == nil {
 		err = c.sender.Land(c.ctx)
+	}
+	for i, record := range records {
+		if err == nil && record.Err == nil {
+			c.confirmed = append(c.confirmed, ripe[i])
+		}
 	}
 	if void := sender.Failure(records); err == nil && !errors.Is(void, poolstate.ErrNotWaiting) { // or a rival has confirmed it
 		return void
@@ -74,10 +128,10 @@ func (c *command) confirmRipe() error {
 	return err
 }
 
-// confirmSoon waits for the mandates whose delay is about to end, confirms them, and waits for finality.
-func (c *command) confirmSoon() error {
+// confirmSoon waits for the chosen mandates whose delay is about to end, confirms them, and waits for finality.
+func (c *command) confirmSoon(chosen ripeChoice) error {
 	var ripe time.Time
-	for _, w := range c.State().Waiting {
+	for _, w := range filter(c.State().Waiting, chosen) {
 		if at := c.State().RipeAt(w); at.After(ripe) && time.Until(at) <= longestWait && c.log.HeadTime().Unix() > 0 {
 			ripe = at
 		}
@@ -91,48 +145,61 @@ func (c *command) confirmSoon() error {
 	if err != nil {
 		return err
 	}
-	if err := c.confirmRipe(); err != nil {
+	if err := c.confirmRipe(chosen); err != nil {
 		return err
 	}
 	return c.settle()
 }
 
 // orderDelayed gives an order that may have to wait for the delay, unless it is in force, or waits already.
-func (p *Pool) orderDelayed(ctx context.Context, order mandate.Order, inForce func(*poolstate.State) bool) error {
+func (p *Pool) orderDelayed(ctx context.Context, plan func() (mandate.Order, error)) error {
 	c, err := p.begin(ctx)
 	if err != nil {
 		return err
 	}
-	err = c.order(func() ([]mandate.Order, error) {
-		same := func(w poolstate.Waiting) bool { return reflect.DeepEqual(w.Mandate.Order, order) }
-		if inForce(c.State()) || slices.ContainsFunc(c.State().Waiting, same) {
-			return nil, nil
+	var order mandate.Order
+	same := func(w poolstate.Waiting) bool { return reflect.DeepEqual(w.Mandate.Order, order) }
+	err = c.order(func() (_ []mandate.Order, err error) {
+		if order, err = plan(); err != nil || isInForce(c.State(), &order) || slices.ContainsFunc(c.State().Waiting, same) {
+			return nil, err
 		}
 		return []mandate.Order{order}, nil
 	})
 	if err != nil {
 		return err
 	}
-	return c.confirmSoon()
+	return c.confirmSoon(same)
 }
 
 // SetGuardian names a new guardian, which takes over after the delay.
 func (p *Pool) SetGuardian(ctx context.Context, guardian manifest.Guardian) error {
-	return p.orderDelayed(ctx, mandate.Order{Guardian: mandate.GuardianOf(guardian)}, func(s *poolstate.State) bool {
-		return reflect.DeepEqual(guardian, s.Guardian)
+	return p.orderDelayed(ctx, func() (mandate.Order, error) { return mandate.Order{Guardian: mandate.GuardianOf(guardian)}, nil })
+}
+
+// SetGuardianKeys is SetGuardian with the present threshold, or for another number of keys with just over half.
+// It lets no default replace a threshold that somebody has chosen.
+func (p *Pool) SetGuardianKeys(ctx context.Context, keys []manifest.Key) error {
+	return p.orderDelayed(ctx, func() (mandate.Order, error) {
+		next := manifest.Guardian{Keys: keys, Threshold: len(keys)/2 + 1}
+		switch present := p.State().Guardian; {
+		case len(present.Keys) == len(keys):
+			next.Threshold = present.Threshold
+		case present.Threshold != len(present.Keys)/2+1:
+			return mandate.Order{}, fmt.Errorf("the present guardian is %d of %d keys, so give --threshold for the %d new ones",
+				present.Threshold, len(present.Keys), len(keys))
+		}
+		return mandate.Order{Guardian: mandate.GuardianOf(next)}, nil
 	})
 }
 
 // SetDelay changes the pool's delay. A longer one holds at once, and a shorter one after the present delay.
 func (p *Pool) SetDelay(ctx context.Context, delay time.Duration) error {
-	return p.orderDelayed(ctx, mandate.Order{Delay: &delay}, func(s *poolstate.State) bool { return s.Delay == delay })
+	return p.orderDelayed(ctx, func() (mandate.Order, error) { return mandate.Order{Delay: &delay}, nil })
 }
 
 // AddWithdrawalAddress lets new validators pay out to a further address, after the pool's delay.
 func (p *Pool) AddWithdrawalAddress(ctx context.Context, address duty.Address) error {
-	return p.orderDelayed(ctx, mandate.Order{WithdrawalAddress: &address}, func(s *poolstate.State) bool {
-		return slices.Contains(s.WithdrawalAddresses(), address)
-	})
+	return p.orderDelayed(ctx, func() (mandate.Order, error) { return mandate.Order{WithdrawalAddress: &address}, nil })
 }
 
 // Cancel cancels the waiting mandates with these ids, or all if none is given, and returns them. It takes no hot key.
@@ -151,21 +218,14 @@ func (p *Pool) Cancel(ctx context.Context, ids []string) ([]report.WaitingMandat
 	chosen := filter(waiting, func(w report.WaitingMandate) bool {
 		return len(ids) == 0 || slices.ContainsFunc(ids, func(id string) bool { return strings.EqualFold(w.ID, id) })
 	})
-	var order mandate.Order
+	var wanted mandate.Mandate
 	for _, w := range chosen {
-		order.Cancel = append(order.Cancel, w.Mandate.Digest())
+		wanted.Cancel = append(wanted.Cancel, w.Mandate.Digest())
 	}
-	err := c.orderForGood(just(order))
-	state := c.FinalState()
-	if err != nil { // as under a new guardian, which makes the cancellation void
-		state = c.State()
-	}
-	for _, w := range chosen {
-		if !isWaiting(state, w.Mandate.Digest()) && isInForce(state, &w.Mandate.Order) {
-			return nil, fmt.Errorf("THE CANCELLATION CAME TOO LATE: mandate %s, to %s, is in force", w.ID, w.Order)
-		}
-	}
-	if err != nil {
+	err := c.order(func() ([]mandate.Order, error) {
+		return []mandate.Order{{Cancel: slices.DeleteFunc(slices.Clone(wanted.Cancel), p.State().Cancelled)}}, nil
+	})
+	if err := c.complete([]mandate.Mandate{wanted}, err); err != nil {
 		return nil, err
 	}
 	return chosen, nil

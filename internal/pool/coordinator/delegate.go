@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
@@ -23,17 +24,13 @@ import (
 // already is replaced, and any further one revoked.
 // With no payees it takes the pool's first address, and with no operators all that are admitted.
 func (p *Pool) Delegate(ctx context.Context, terms mandate.Delegation) (key manifest.Key, _ error) {
-	c, err := p.begin(ctx)
+	c, err := p.begin(ctx, forNewSeats)
 	if err != nil {
 		return key, err
 	}
 	if len(terms.Payees) == 0 {
 		terms.Payees = []mandate.Payee{{Withdrawal: p.Definition().Withdrawal}}
 	}
-	if len(terms.Operators) == 0 {
-		terms.Operators = filter(slices.Collect(maps.Keys(p.State().Operators)), p.State().Admitted)
-	}
-	terms.Operators = slices.Compact(slices.Sorted(slices.Values(terms.Operators)))
 	newKey := sync.OnceValues(p.folder.MakeDelegatedKey)
 	err = c.orderForGood(func() (orders []mandate.Order, err error) {
 		// Each plan chooses the key, since a killed run's delegation may land between two plans.
@@ -42,6 +39,11 @@ func (p *Pool) Delegate(ctx context.Context, terms mandate.Delegation) (key mani
 		} else if key, err = newKey(); err != nil {
 			return nil, err
 		}
+		terms := terms
+		if len(terms.Operators) == 0 {
+			terms.Operators = filter(slices.Collect(maps.Keys(p.State().Operators)), p.State().Admitted)
+		}
+		terms.Operators = slices.Compact(slices.Sorted(slices.Values(terms.Operators)))
 		if terms.Key = mandate.Ed25519(key); !isRepeat(p.State().Delegation(key), terms) {
 			orders = append(orders, mandate.Order{Delegate: &terms})
 		}
@@ -83,29 +85,17 @@ func (p *Pool) Revoke(ctx context.Context, keys []manifest.Key) ([]manifest.Key,
 			}
 		}
 	}
-	var order mandate.Order
-	for _, key := range slices.DeleteFunc(slices.Clone(keys), p.State().Revoked) {
-		order.Revoke = append(order.Revoke, mandate.Ed25519(key))
-	}
-	if err := c.order(just(order)); err != nil {
+	err := c.order(func() ([]mandate.Order, error) {
+		var order mandate.Order
+		for _, key := range slices.DeleteFunc(slices.Clone(keys), p.State().Revoked) {
+			order.Revoke = append(order.Revoke, mandate.Ed25519(key))
+		}
+		return []mandate.Order{order}, nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	return keys, c.awaitRevoked(keys)
-}
-
-// settleDelegations is settle for mandates that were signed elsewhere. It also waits for their revocations, and fails if
-// a delegation among them has come to nothing.
-func (c *command) settleDelegations(mandates []mandate.Mandate) error {
-	var revoked []manifest.Key
-	for _, m := range mandates {
-		for _, key := range m.Revoke {
-			revoked = append(revoked, key.Ed25519)
-		}
-		if m.Delegate != nil && c.State().Revoked(m.Delegate.Key.Ed25519) {
-			return fmt.Errorf("the key %v is revoked for good: run `splitkey pool delegate` again, for a new one", m.Delegate.Key)
-		}
-	}
-	return c.awaitRevoked(revoked)
 }
 
 func (c *command) awaitRevoked(keys []manifest.Key) error {
@@ -223,4 +213,32 @@ func (c *command) logExits(key manifest.Key, validators []*validator) error {
 		calls.AwaitReadings(c.ctx, conns, members, 0, c.FinalState().Records, c.slotLength())
 	})
 	return nil
+}
+
+// WorkOf returns the validators that a delegated key has created, and those whose exits it has ordered.
+// It goes by the log's records, since the state names only the last key that has ordered each exit.
+func (p *Pool) WorkOf(key manifest.Key) (created, exited []tbls.PublicKey, _ error) {
+	isExited := map[manifest.Digest]bool{}
+	for event, err := range p.Events() {
+		if err != nil {
+			return nil, nil, err
+		}
+		if event.Void != nil || event.Entry.Mandate == nil || event.Entry.Mandate.Exit == nil {
+			continue
+		}
+		for _, named := range event.Entry.Mandate.Exit.Validators {
+			if v := event.After.Validator(named.ValidatorID); v != nil && v.ExitedBy == key {
+				isExited[named.ValidatorID] = true
+			}
+		}
+	}
+	for v := range p.State().Like(func(v *validator) bool { return v.Newest() != nil }) {
+		if v.CreatedBy == key {
+			created = append(created, v.PublicKey)
+		}
+		if isExited[v.ValidatorID] {
+			exited = append(exited, v.PublicKey)
+		}
+	}
+	return created, exited, nil
 }

@@ -166,6 +166,9 @@ func (p *Pool) checkExitMandates(mandates []mandate.Mandate) error {
 		if err := p.State().CheckExit(&mandates[i], time.Now()); err != nil {
 			return err
 		}
+		if final := p.FinalState(); p.CheckCurrent() == nil && mandates[i].Verify(final.Pool, final.Guardian) != nil {
+			return errGuardianNotFinal
+		}
 	}
 	return nil
 }

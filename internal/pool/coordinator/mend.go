@@ -29,15 +29,20 @@ import (
 
 // SetRule puts an auto-replace policy in force, in place of any other. A rule with no spares withdraws the present one.
 func (p *Pool) SetRule(ctx context.Context, rule mandate.AutoReplacePolicy) error {
-	rule.Spares = slices.Compact(slices.Sorted(slices.Values(rule.Spares)))
-	c, err := p.begin(ctx)
-	if err != nil {
-		return err
-	}
-	return c.orderForGood(func() ([]mandate.Order, error) {
-		present := p.State().Rule
-		if present == nil && len(rule.Spares) == 0 || present != nil && reflect.DeepEqual(present.AutoReplacePolicy, rule) {
-			return nil, nil
+	return p.ChangeRule(ctx, func(*mandate.AutoReplacePolicy) (mandate.AutoReplacePolicy, error) { return rule, nil })
+}
+
+// ChangeRule is SetRule for a rule that depends on the present one, which may be nil. It calls change again after a rival's mandate.
+func (p *Pool) ChangeRule(ctx context.Context, change func(*mandate.AutoReplacePolicy) (mandate.AutoReplacePolicy, error)) error {
+	return p.change(ctx, func(*command) ([]mandate.Order, error) {
+		var present *mandate.AutoReplacePolicy
+		if logged := p.State().Rule; logged != nil {
+			present = &logged.AutoReplacePolicy
+		}
+		rule, err := change(present)
+		rule.Spares = slices.Compact(slices.Sorted(slices.Values(rule.Spares)))
+		if err != nil || present == nil && len(rule.Spares) == 0 || reflect.DeepEqual(present, &rule) {
+			return nil, err
 		}
 		return []mandate.Order{{Rule: &rule}}, nil
 	})

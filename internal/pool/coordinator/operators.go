@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 )
 
@@ -85,7 +86,11 @@ func (p *Pool) Add(ctx context.Context, records ...manifest.OperatorRecord) erro
 	if err := c.order(func() ([]mandate.Order, error) { return c.admissions(records) }); err != nil {
 		return err
 	}
-	return c.confirmSoon()
+	return c.confirmSoon(func(w poolstate.Waiting) bool {
+		return slices.ContainsFunc(w.Mandate.Admit, func(r manifest.OperatorRecord) bool {
+			return slices.ContainsFunc(records, func(given manifest.OperatorRecord) bool { return given.ID == r.ID })
+		})
+	})
 }
 
 // admissions returns the order for those of some operators that are not admitted, and do not wait for that.

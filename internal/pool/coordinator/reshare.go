@@ -27,7 +27,7 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	if slices.Contains(with, leaver) {
 		return nil, errors.New("an operator cannot replace itself; to give it new shares, use `splitkey pool refresh`")
 	}
-	c, err := p.beginWithSeats(ctx)
+	c, err := p.beginWithSeats(ctx, forNewSeats)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (p *Pool) Rebalance(ctx context.Context) (_ *report.Outcome, passedOver int
 // Resume carries out all that the log has open, as far as that takes no whole key, and confirms the mandates whose delay
 // has passed. It asks about every validator. Where the newest shares are lost, it has the guardian order new ones.
 func (p *Pool) Resume(ctx context.Context) (*report.Outcome, error) {
-	c, err := p.beginWithSeats(ctx)
+	c, err := p.beginWithSeats(ctx, allRipe)
 	if err == nil {
 		err = c.offerOldLog()
 	}
@@ -173,12 +173,11 @@ func (p *Pool) Resume(ctx context.Context) (*report.Outcome, error) {
 }
 
 // ResumeOrdered is Resume for the end of Apply. It looks only at what is open or under way, and passes over what takes a
-// whole key.
+// whole key. It signs no mandate and exchanges no member, since the guardian has read only the committees in its file.
 func (p *Pool) ResumeOrdered(ctx context.Context) (*report.Outcome, error) {
-	c, err := p.beginWithSeats(ctx)
-	if err == nil {
-		err = c.confirmSoonUnlessMoving()
-	}
+	options := p.options
+	options.signsNothing = true
+	c, err := p.With(options).beginWithSeats(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +198,7 @@ func (c *command) confirmSoonUnlessMoving() error {
 			return nil
 		}
 	}
-	return c.confirmSoon()
+	return c.confirmSoon(allRipe)
 }
 
 // mover is a command that reshares validators.
@@ -214,7 +213,7 @@ type mover struct {
 }
 
 func (p *Pool) beginMoving(ctx context.Context, keys []tbls.PublicKey) (*mover, error) {
-	c, err := p.beginWithSeats(ctx)
+	c, err := p.beginWithSeats(ctx, forNewSeats)
 	if err != nil {
 		return nil, err
 	}
@@ -284,7 +283,9 @@ func (m *mover) resume() (*report.Outcome, error) {
 	if err != nil {
 		return m.conclude(m.runner, err)
 	}
-	return m.move(planner.Resume(m.keys))
+	request := planner.Resume(m.keys)
+	request.Named = m.options.signsNothing
+	return m.move(request)
 }
 
 // move sends all the switches that it can, and then waits for them together. A validator whose last change was under way

@@ -77,9 +77,11 @@ func (p *Pool) Bar(ctx context.Context, ids []cluster.OperatorID) error {
 
 // LiftBar lets operators gain seats again. It sets aside the evidence that this folder has against them.
 func (p *Pool) LiftBar(ctx context.Context, ids []cluster.OperatorID) error {
-	return p.change(ctx, func(*command) ([]mandate.Order, error) {
-		// The log's bar holds until the mandate, however this ends.
-		change := mandate.PlacementChange{Lift: filter(ids, p.State().Placement.Barred)}
-		return []mandate.Order{{Placement: &change}}, p.folder.Forgive(ids)
+	err := p.change(ctx, func(*command) ([]mandate.Order, error) {
+		return []mandate.Order{{Placement: &mandate.PlacementChange{Lift: filter(ids, p.State().Placement.Barred)}}}, nil
 	})
+	if err != nil {
+		return err
+	}
+	return p.folder.Forgive(ids) // also those that the log has not barred yet
 }

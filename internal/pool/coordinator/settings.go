@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/ownpolicy"
+	"github.com/splitkey/splitkey/internal/pool/sender"
 	"github.com/splitkey/splitkey/internal/pool/settings"
 )
 
@@ -35,14 +37,19 @@ type SettingsEpochs struct {
 	Customers *duty.Epoch
 }
 
-// ApplySettings saves the changes of customers, and then orders those of policies. It returns the epoch from which the
+// IsHandedOn reports whether an error only says that an order now waits for an offline guardian, or for another wallet.
+func IsHandedOn(err error) bool {
+	_, isDrafted := errors.AsType[*UnsignedError](err)
+	_, isExported := errors.AsType[*sender.ExportedError](err)
+	return isDrafted || isExported
+}
+
+// ApplySettings orders the changes of policies, and then saves those of customers. It returns the epoch from which the
 // policies hold, or zero if it has ordered none. With no changes, it still finishes what an earlier call began.
+// A failure saves no customer, unless IsHandedOn is true of it: no draft or transaction may carry a customer's name.
 func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, from SettingsEpochs) (first duty.Epoch, _ error) {
 	c, err := p.begin(ctx)
 	if err != nil {
-		return 0, err
-	}
-	if err := p.changeCustomers(changes, from.Customers); err != nil {
 		return 0, err
 	}
 	var validatorIDs []manifest.Digest
@@ -52,6 +59,7 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 		changesOf[change.ValidatorID] = append(changesOf[change.ValidatorID], change)
 	}
 	validatorIDs = slices.Compact(validatorIDs)
+	next := p.State().EpochAt(time.Now()) + 1
 	ordersFrom := func(epoch duty.Epoch) []mandate.Order {
 		schedules := p.ownSchedules(p.current(validatorIDs), epoch)
 		return ownpolicy.Pack(ownpolicy.Change(schedules, func(v mandate.Named, own *manifest.OwnPolicy) {
@@ -73,10 +81,13 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 		}
 		return orders, err
 	})
-	return first, err
+	if err != nil && !IsHandedOn(err) {
+		return first, err
+	}
+	return first, cmp.Or(p.changeCustomers(changes, from.Customers, next), err)
 }
 
-func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch) error {
+func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next duty.Epoch) error {
 	now := time.Now()
 	return p.folder.UpdateCustomers(func(book customers.Book) {
 		for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.Customer }) {
@@ -84,7 +95,7 @@ func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch) erro
 			if from != nil {
 				term.From = *from
 			} else if len(book.Terms(change.ValidatorID)) > 0 {
-				term.From = p.State().EpochAt(now) + 1
+				term.From = next
 			}
 			book.Assign(change.ValidatorID, term, now)
 		}

@@ -131,7 +131,10 @@ func (p *Pool) Free(ctx context.Context, keys []tbls.PublicKey) (freeing Freeing
 	if err != nil {
 		return Freeing{}, err
 	}
-	return freeing, c.publish(nil)
+	if len(c.enacted) > 0 {
+		return freeing, nil
+	}
+	return freeing, c.publish(nil) // an earlier run may have been killed before it did
 }
 
 // withdrawn surveys those of some validators that our beacon nodes show as paid out, and counts the others.

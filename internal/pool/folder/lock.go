@@ -59,3 +59,6 @@ func (f *Folder) lockToWrite(ctx context.Context) (io.Closer, error) {
 		}
 	}
 }
+
+// OnlyReads reports whether the folder is open for a command that must change nothing in the pool.
+func (f *Folder) OnlyReads() bool { return f.access.Reader || f.ReadOnly() }

@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/mandatefile"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+)
+
+// Apply puts in force mandates that were signed on other machines. It passes over those that are in force already.
+// ResumeOrdered then carries out the moves that they open.
+//
+// Apply adds no signature, even with a guardian key at hand: nobody has read these mandates here.
+func (p *Pool) Apply(ctx context.Context, signed *mandatefile.File) error {
+	c := p.newCommand(ctx)
+	if err := c.read(); err != nil {
+		return err
+	}
+	err := c.enactRest(signed)
+	if errors.Is(err, poolstate.ErrStale) { // another run may just have sent the same file
+		err = c.enactRest(signed)
+	}
+	if err == nil {
+		err = c.dropPlansOf(signed.Discarded)
+	}
+	return c.complete(signed.Mandates, err)
+}
+
+// enactRest is enact for those of a file's mandates that the log lacks.
+func (c *command) enactRest(signed *mandatefile.File) error {
+	logged, err := c.loggedMandates()
+	if err != nil {
+		return err
+	}
+	state, file := c.State(), *signed
+	file.Mandates = filter(file.Mandates, func(m mandate.Mandate) bool {
+		isHotKey := m.HotKey != nil && state.HotKey == poolstate.HotKey{Number: m.HotKey.Number, Key: m.HotKey.Key.Ed25519}
+		isCancelled := len(m.Cancel) > 0 && len(filter(m.Cancel, state.Cancelled)) == len(m.Cancel)
+		isRevoked := len(m.Revoke) > 0 && !slices.ContainsFunc(m.Revoke, func(k mandate.SigningKey) bool { return !state.Revoked(k.Ed25519) })
+		return !logged[m.Digest()] && !isHotKey && !isCancelled && !isRevoked && (m.OpenLane == nil || !state.Opened)
+	})
+	for i := range file.Mandates {
+		if err := file.Mandates[i].Verify(state.Pool, state.Guardian); err != nil {
+			return fmt.Errorf("%w; nothing was changed", err)
+		}
+	}
+	if err := c.checkDraftedOpening(file.Mandates); err != nil || len(file.Mandates) == 0 {
+		return err
+	}
+	return c.enact(&file)
+}
+
+// loggedMandates returns the digests of the chained mandates that count.
+func (p *Pool) loggedMandates() (map[manifest.Digest]bool, error) {
+	chain, err := p.log.Mandates()
+	logged := map[manifest.Digest]bool{}
+	for _, m := range chain {
+		logged[m.Digest()] = true
+	}
+	return logged, err
+}
