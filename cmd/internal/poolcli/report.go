@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"slices"
@@ -105,6 +106,10 @@ func (r *reportOptions) run(ctx context.Context, p openPool) error {
 			return err
 		}
 	}
+	for _, b := range report.Unpaid {
+		p.cmd.PrintErrf("WARNING: validator %d's block of slot %d paid %v, and shows no payment to its fee recipient. It counts as nothing.\n",
+			b.Index, b.Slot, b.Paid)
+	}
 	if err := report.Err(); err != nil {
 		return cli.Gaps.Errorf("%w\n%s", err, r.adviseOn(report.Gaps))
 	}
@@ -119,18 +124,18 @@ func (r *reportOptions) query(chain *duty.Chain) (accounts.Query, error) {
 	if r.from != "" {
 		span, err := accounts.ParseSpan(r.from, chain, true)
 		if err != nil {
-			return q, cli.Usage.Errorf("--from %q: %w", r.from, err)
+			return q, fmt.Errorf("--from %q: %w", r.from, err)
 		}
 		q.From = &span.From
 	}
 	if r.to != "" {
 		span, err := accounts.ParseSpan(r.to, chain, false)
 		if err != nil {
-			return q, cli.Usage.Errorf("--to %q: %w", r.to, err)
+			return q, fmt.Errorf("--to %q: %w", r.to, err)
 		}
 		q.To = &span.To
 	}
-	return q, cli.Usage.Wrap(q.Check())
+	return q, q.Check()
 }
 
 func (r *reportOptions) adviseOn(gaps []accounts.Gap) string {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -47,7 +48,7 @@ func serveCommand(o *poolOptions) *cobra.Command {
 	cmd.Flags().StringVar(&s.history, "history", "",
 		"the `FILE` that keeps the last 30 days (default: "+historyFile+" in the pool's folder)")
 	cmd.Flags().StringVar(&s.accounts, "accounts", "",
-		"the `FOLDER` that keeps the pool's accounts for ever (default: "+accountsDir+" beside the history)")
+		"the `FOLDER` that keeps the pool's accounts for ever (default: "+accountsDir+" in the pool's folder, unless there is one beside the history)")
 	mend := mendFlag(cmd)
 	o.gasPriceFlag(cmd)
 	cli.Returns[serveResult](cmd)
@@ -55,7 +56,10 @@ func serveCommand(o *poolOptions) *cobra.Command {
 		o.readOnly = true
 		o.mayBeBehind = true // the page says so
 		s.history = cmp.Or(s.history, o.path(historyFile))
-		s.accounts = cmp.Or(s.accounts, filepath.Join(filepath.Dir(s.history), accountsDir))
+		s.accounts = cmp.Or(s.accounts, o.usualAccounts(s.history))
+		if s.accounts != o.path(accountsDir) {
+			cmd.PrintErrf("The accounts are in %s. Back that up, and give it to `splitkey pool report --accounts`.\n", s.accounts)
+		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error { return s.serve(ctx, p, m) })
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -74,6 +78,15 @@ func serveCommand(o *poolOptions) *cobra.Command {
 		return serve(nil)
 	}
 	return cmd
+}
+
+// usualAccounts returns the folder in which `pool report` looks. But books that v0.3.0 began beside the history go on there.
+func (o *poolOptions) usualAccounts(history string) string {
+	beside := filepath.Join(filepath.Dir(history), accountsDir)
+	if _, err := os.Stat(beside); err == nil {
+		return beside
+	}
+	return o.path(accountsDir)
 }
 
 // serve runs until ctx ends. m is nil unless this process fixes the pool.

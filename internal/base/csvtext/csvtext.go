@@ -16,12 +16,14 @@ var (
 	// A spreadsheet that parts its cells by semicolons or tabs would begin a new cell inside ours.
 	innerFormula = regexp.MustCompile(`([;\t\r\n])([ "]*[=+@-]|')`)
 	marks        = regexp.MustCompile(`(^|[;\t\r\n])'`)
+	// Spreadsheets translate their errors, as in #N/A, #NV and #¡VALOR!, and all are in capitals.
+	errorValue = regexp.MustCompile(`^(#[¡¿]?\p{Lu}[\p{Lu}0/_. ]+[!?]?|\pL{3,6} ?: ?5\d\d)$`)
 )
 
 // Text returns the cell for any text.
 func Text(text string) string {
 	cell := innerFormula.ReplaceAllString(text, "$1'$2")
-	if !staysText.MatchString(text) || converts.MatchString(text) {
+	if !staysText.MatchString(text) || converts.MatchString(text) || IsError(text) {
 		return "'" + cell
 	}
 	return cell
@@ -35,6 +37,9 @@ func Number(n int64) string {
 	}
 	return strconv.FormatInt(n, 10)
 }
+
+// IsError reports whether a cell looks like what a spreadsheet saves for a formula that has failed. No cell of Text does.
+func IsError(cell string) bool { return errorValue.MatchString(cell) }
 
 // Unmark undoes Text and Number.
 func Unmark(cell string) string { return marks.ReplaceAllString(cell, "$1") }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -107,7 +108,17 @@ type Reward struct {
 	Source     int64               `json:"source,string"`
 	Target     int64               `json:"target,string"`
 	Head       int64               `json:"head,string"`
-	Inactivity int64               `json:"inactivity,string"`
+	Inactivity Penalty             `json:"inactivity"`
+}
+
+// Penalty is gwei that the chain takes, so it is never positive. The Beacon API leaves its sign to the node.
+type Penalty int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Penalty) UnmarshalText(text []byte) error {
+	gwei, err := strconv.ParseInt(string(text), 10, 64)
+	*p = Penalty(min(gwei, -gwei))
+	return err
 }
 
 // Rewards returns what some validators' votes of an epoch have earned. That is known once the next epoch is over.

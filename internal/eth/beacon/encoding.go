@@ -47,4 +47,6 @@ func (b *gzipBody) Read(p []byte) (int, error) {
 
 func (b *gzipBody) Close() error { return b.compressed.Close() }
 
-func errTooLong(limit int64) error { return fmt.Errorf("the answer is over the limit: longer than %d bytes", limit) }
+func errTooLong(limit int64) error {
+	return fmt.Errorf("the answer is over the limit: longer than %d bytes", limit)
+}

@@ -181,7 +181,7 @@ func (p Past) SyncCommittee(ctx context.Context, epoch duty.Epoch) ([]duty.Valid
 	return members, nil
 }
 
-// syncReward is what one block paid a member of the sync committee for all of its seats. A penalty is negative.
+// syncReward is what one block paid a member of the sync committee for one of its seats, or for all. A penalty is negative.
 type syncReward struct {
 	Index duty.ValidatorIndex `json:"validator_index,string"`
 	Gwei  *int64              `json:"reward,string"`
@@ -196,27 +196,38 @@ func (p Past) SyncRewards(ctx context.Context, block duty.Root, members []duty.V
 	}
 	rewards := make([]int64, len(members))
 	for i, member := range members {
-		at := slices.IndexFunc(listed, func(reward syncReward) bool { return reward.Index == member && reward.Gwei != nil })
-		if at < 0 {
+		isListed := false
+		for _, reward := range listed {
+			if reward.Index == member && reward.Gwei != nil {
+				rewards[i], isListed = rewards[i]+*reward.Gwei, true
+			}
+		}
+		if !isListed {
 			return nil, p.node.failed(r, fmt.Errorf("the rewards lack validator %d", member))
 		}
-		rewards[i] = *listed[at].Gwei
 	}
 	return rewards, nil
 }
 
-// BlockReward returns what a block added to its proposer's balance, in gwei.
-func (p Past) BlockReward(ctx context.Context, block Header) (int64, error) {
+// BlockReward returns what a block added to its proposer's balance, in gwei. Slashings aside, that may be at most most.
+func (p Past) BlockReward(ctx context.Context, block Header, most int64) (int64, error) {
 	r := request{path: "/eth/v1/beacon/rewards/blocks/" + block.Root.String()}
 	reward, err := recall[struct {
-		Proposer duty.ValidatorIndex `json:"proposer_index,string"`
-		Total    *int64              `json:"total,string"`
+		Proposer          duty.ValidatorIndex `json:"proposer_index,string"`
+		Total             *int64              `json:"total,string"`
+		Attestations      int64               `json:"attestations,string"`
+		Sync              int64               `json:"sync_aggregate,string"`
+		ProposerSlashings int64               `json:"proposer_slashings,string"`
+		AttesterSlashings int64               `json:"attester_slashings,string"`
 	}](ctx, p, r)
 	if err != nil {
 		return 0, err
 	}
 	if reward.Total == nil || *reward.Total < 0 || reward.Proposer != block.Proposer {
 		return 0, p.node.failed(r, errors.New("the answer has no reward of that block's proposer"))
+	}
+	if usual := reward.Attestations + reward.Sync; usual > most || usual+reward.ProposerSlashings+reward.AttesterSlashings != *reward.Total {
+		return 0, p.node.failed(r, fmt.Errorf("%d gwei is not the sum of its parts, or is more than a block can earn", *reward.Total))
 	}
 	return *reward.Total, nil
 }

@@ -25,6 +25,7 @@ type Payload struct {
 	Time         Quantity      `json:"timestamp"`
 	BaseFee      *Quantity     `json:"baseFeePerGas"`
 	Coinbase     *duty.Address `json:"miner"` // takes the priority fees
+	GasUsed      *Quantity
 	Transactions []duty.Root
 	Withdrawals  []Withdrawal
 }
@@ -41,6 +42,8 @@ type Outcome struct {
 	Receipt
 	From duty.Address `json:"from"`
 	To   duty.Address `json:"to"` // zero if it made a contract
+	// GasSoFar is what the block has used with this transaction. It is zero if the node does not say.
+	GasSoFar Quantity `json:"cumulativeGasUsed,omitempty"`
 }
 
 // PayloadWithHash returns a block of any branch.
@@ -78,7 +81,13 @@ func (c *Client) Outcomes(ctx context.Context, p *Payload) (outcomes []Outcome, 
 	if len(outcomes) == 0 {
 		return nil, c.failed(method, ErrNoHistory)
 	}
+	var gas Quantity
 	fits := func(o Outcome, id duty.Root) bool {
+		if o.GasSoFar != 0 {
+			if gas += o.GasUsed; gas != o.GasSoFar {
+				return false
+			}
+		}
 		return o.Transaction == id && o.GasUsed > 0 && o.GasPrice >= *p.BaseFee
 	}
 	if !slices.EqualFunc(outcomes, p.Transactions, fits) {

@@ -102,7 +102,7 @@ func (p *Pool) Activation(position int) duty.Epoch {
 func (p *Pool) Unsettled(context.Context) (duty.Epoch, error) { return p.Until, p.Down }
 
 // Draft implements [accounts.Chain].
-func (p *Pool) Draft(context.Context, []duty.ValidatorIndex) error { return p.Down }
+func (p *Pool) Draft(context.Context, map[duty.ValidatorIndex]income.Life) error { return p.Down }
 
 // Forget implements [accounts.Chain].
 func (p *Pool) Forget(duty.Epoch) {}

@@ -63,7 +63,7 @@ func (r *Report) WriteCSV(to io.Writer) error {
 func (all *Payouts) WriteCSV(to io.Writer) error {
 	rows := [][]string{{
 		"role", "operator_id", "name", "from_epoch", "to_epoch", "pool_fee_bps", "operator_fee_bps",
-		"consensus_gwei", "execution_gwei", "pool_fee_gwei", "operator_fee_gwei", "payout_gwei",
+		"consensus_gwei", "execution_gwei", "pool_fee_gwei", "operator_fee_gwei", "payout_gwei", "own_recipient_gwei",
 	}}
 	for _, p := range all.Rows {
 		id := ""
@@ -72,7 +72,7 @@ func (all *Payouts) WriteCSV(to io.Writer) error {
 		}
 		rows = append(rows, appendNumbers([]string{string(p.Role), id, csvtext.Text(p.Name)},
 			int64(all.From), int64(all.To), int64(all.Pool), int64(all.Operators),
-			p.Consensus, p.Execution, p.PoolFee, p.OperatorFee, p.Gwei))
+			p.Consensus, p.Execution, p.PoolFee, p.OperatorFee, p.Gwei, p.OwnRecipient))
 	}
 	return csv.NewWriter(to).WriteAll(rows)
 }

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -22,7 +23,8 @@ func (p *pass) readEpoch(ctx context.Context, epoch duty.Epoch, stopped causes) 
 	idle := unlisted{}
 	for position := range held {
 		listing, isListed := p.register.listings[position]
-		if generation, isHeld := p.roll.Validators[position].heldIn(epoch); isHeld && isListed && listing.Activation <= epoch {
+		v := &p.roll.Validators[position]
+		if generation, isHeld := v.heldIn(epoch); (isHeld || v.isInDoubt(epoch)) && isListed && listing.Activation <= epoch {
 			held[position].generation, positions[listing.Index] = generation, position
 		} else if isHeld && !isListed {
 			idle[position] = epoch
@@ -36,7 +38,8 @@ func (p *pass) readEpoch(ctx context.Context, epoch duty.Epoch, stopped causes) 
 			return nil, err
 		}
 	}
-	if err := shareOut(read, held, positions); err != nil {
+	unpaid := p.roll.dropUnpaid(read, positions)
+	if err := cmp.Or(shareOut(read, held, positions), p.roll.checkHolders(held, epoch)); err != nil {
 		return nil, err
 	}
 	fresh := newSheet(p.store.pool, Span{epoch, epoch}, func(yield func(*line) bool) {
@@ -48,8 +51,19 @@ func (p *pass) readEpoch(ctx context.Context, epoch duty.Epoch, stopped causes) 
 			}
 		}
 	})
-	fresh.Unlisted = idle.runs()
+	fresh.Unlisted, fresh.Unpaid = idle.runs(), unpaid
 	return fresh, err
+}
+
+// checkHolders fails if a validator has earned or lost anything, and we could only guess for whom.
+func (r *Roll) checkHolders(held []holding, epoch duty.Epoch) error {
+	for position, h := range held {
+		if v := &r.Validators[position]; h.earned != nil && v.isInDoubt(epoch) {
+			return fmt.Errorf("neither this folder nor the members show who held %v then: "+
+				"let its members answer, or book these epochs in the folder that moved it", v.PublicKey)
+		}
+	}
+	return nil
 }
 
 // shareOut gives each holding its part of a reading.

@@ -84,29 +84,46 @@ func (p *pass) fill(ctx context.Context, missing []Span) (gaps []Gap) {
 	for _, span := range missing {
 		p.total += int(span.Len())
 	}
+	drafted := income.DraftedIn(draftsIn(p.store.dir))
 	for _, span := range slices.Backward(missing) {
 		for next := span.From; next <= span.To; next++ {
-			if err := p.book(ctx, next); err != nil {
-				gap := gapOf(Span{next, p.lastFailing(ctx, Span{next, span.To})}, err)
-				gaps, next = append(gaps, gap), gap.To
+			err := p.book(ctx, next)
+			if err == nil {
+				continue
 			}
+			gap := gapOf(Span{next, span.To}, err)
+			if at, _ := slices.BinarySearch(drafted, next+1); at < len(drafted) { // a draft outlasts its neighbours' states
+				gap.To = min(gap.To, drafted[at]-1)
+			}
+			gap.To = p.lastFailing(ctx, gap)
+			gaps, next = appendGap(gaps, gap), gap.To
 		}
 	}
 	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.From, b.From) })
 	return gaps
 }
 
-// lastFailing finds where the failures end that begin a span. A node's history has one lower edge, so it searches in
-// growing steps and then by halves: a pruned year costs some 45 readings.
-func (p *pass) lastFailing(ctx context.Context, span Span) duty.Epoch {
-	failed, booked := span.From, span.To+1
-	for failed+1 < booked {
-		next := failed + (booked-failed)/2
-		if booked > span.To {
+// appendGap joins a gap to the last, if it goes on for the same reason.
+func appendGap(gaps []Gap, gap Gap) []Gap {
+	if last := len(gaps) - 1; last >= 0 && gaps[last].To+1 == gap.From && gaps[last].Reason == gap.Reason {
+		gaps[last].To = gap.To
+		return gaps
+	}
+	return append(gaps, gap)
+}
+
+// lastFailing finds how far a gap's epochs fail for the reason of its first. A node's history has one lower edge, so it
+// searches in growing steps and then by halves: a pruned year costs some 45 readings.
+func (p *pass) lastFailing(ctx context.Context, gap Gap) duty.Epoch {
+	span := gap.Span
+	failed, beyond := span.From, span.To+1
+	for failed+1 < beyond {
+		next := failed + (beyond-failed)/2
+		if beyond > span.To {
 			next = min(failed+1+(failed-span.From)/2, span.To)
 		}
-		if p.book(ctx, next) == nil {
-			booked = next
+		if err := p.book(ctx, next); err == nil || gapOf(span, err).Reason != gap.Reason {
+			beyond = next
 		} else {
 			failed = next
 		}
@@ -175,18 +192,26 @@ func (p *pass) book(ctx context.Context, epoch duty.Epoch) error {
 }
 
 // draft has the chain read the epochs that are over and not yet final, since some nodes drop them once they are.
-// It does so at most every quarter of an epoch.
+// It does so at most once a slot while an epoch is young, since a stop must find the last one drafted. Later in the
+// epoch only a reorganisation brings news, and once in each quarter will do.
 func (p *pass) draft(ctx context.Context) {
-	if p.unreachable != nil || time.Since(p.drafted) < epochLength(p.roll.Chain)/4 {
+	chain := p.roll.Chain
+	pause := epochLength(chain) / 4
+	if p.drafted.Before(chain.Start(chain.FirstSlot(p.roll.epochNow())).Add(pause)) {
+		pause = min(pause, chain.SlotLength)
+	}
+	if p.unreachable != nil || time.Since(p.drafted) < pause {
 		return
 	}
-	var indices []duty.ValidatorIndex
-	for _, listings := range []map[int]Listing{p.register.listings, p.register.awaited} {
-		for _, listing := range listings {
-			indices = append(indices, listing.Index)
+	lives := map[duty.ValidatorIndex]income.Life{}
+	for position, v := range p.roll.Validators {
+		for _, listings := range []map[int]Listing{p.register.listings, p.register.awaited} {
+			if listing, isListed := listings[position]; isListed && len(v.Tenures) > 0 {
+				lives[listing.Index] = income.Life{Activation: listing.Activation, WantedFrom: v.Tenures[0].From}
+			}
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	p.drafted, p.draftProblem = time.Now(), p.chain.Draft(ctx, indices)
+	p.drafted, p.draftProblem = time.Now(), p.chain.Draft(ctx, lives)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -22,7 +23,7 @@ import (
 // Chain is what a Keeper reads. All but Listings are as in [income.Reader].
 type Chain interface {
 	Unsettled(context.Context) (duty.Epoch, error)
-	Draft(context.Context, []duty.ValidatorIndex) error
+	Draft(context.Context, map[duty.ValidatorIndex]income.Life) error
 	Read(context.Context, duty.Epoch, Asked) (*income.Epoch, error)
 	Forget(duty.Epoch)
 	// Listings leaves out the keys that the chain does not know. Since Izar, it then returns the others with ErrUnnamed.
@@ -30,7 +31,7 @@ type Chain interface {
 	Listings(ctx context.Context, keys []tbls.PublicKey, izarKeys map[tbls.PublicKey]xmss.PublicKey) (map[tbls.PublicKey]Listing, error)
 }
 
-// Asked are the validators whose income is wanted.
+// Asked are the validators whose income is wanted. Each has been activated.
 type Asked struct {
 	Indices      []duty.ValidatorIndex
 	FeeRecipient func(duty.ValidatorIndex) duty.Address
@@ -49,8 +50,10 @@ func Open(dir string, p *coordinator.Pool, node *beacon.Client) *Keeper {
 		executions = slices.Insert(executions, 0, p.Execution) // it has answered
 	}
 	reader := income.Reader{Node: node, Executions: executions}
-	return NewKeeper(dir, p.State().Pool, &nodes{reader, filepath.Join(dir, "drafts"), map[tbls.PublicKey]*beacon.ValidatorState{}})
+	return NewKeeper(dir, p.State().Pool, &nodes{reader, draftsIn(dir), map[tbls.PublicKey]*beacon.ValidatorState{}})
 }
+
+func draftsIn(dir string) string { return filepath.Join(dir, "drafts") }
 
 type nodes struct {
 	income.Reader
@@ -69,31 +72,17 @@ func (n *nodes) Unsettled(ctx context.Context) (_ duty.Epoch, err error) {
 	return n.Reader.Unsettled(ctx)
 }
 
-func (n *nodes) Read(ctx context.Context, epoch duty.Epoch, asked Asked) (*income.Epoch, error) {
-	n.FeeRecipient = asked.FeeRecipient
-	read, err := n.Reader.Read(ctx, epoch, asked.Indices)
-	if err != nil {
-		return nil, err
-	}
-	return read, n.checkWhole(ctx, read, asked.Indices)
+func (n *nodes) Draft(ctx context.Context, lives map[duty.ValidatorIndex]income.Life) error {
+	n.Lives = lives
+	return n.Reader.Draft(ctx, slices.Collect(maps.Keys(lives)))
 }
 
-// checkWhole fails if a node has cut its list of validators short. The reader takes the missing ones to be not yet
-// deposited, but we ask only about those that were activated. So each must have exited, or been slashed.
-func (n *nodes) checkWhole(ctx context.Context, read *income.Epoch, indices []duty.ValidatorIndex) error {
-	absent := slices.DeleteFunc(slices.Clone(indices), func(index duty.ValidatorIndex) bool {
-		return len(read.Validators) > 0 && index <= read.Validators[len(read.Validators)-1].Index
-	})
-	accounts, err := n.Node.Accounts(ctx, absent)
-	if err != nil {
-		return err
+func (n *nodes) Read(ctx context.Context, epoch duty.Epoch, asked Asked) (*income.Epoch, error) {
+	n.FeeRecipient, n.Lives = asked.FeeRecipient, make(map[duty.ValidatorIndex]income.Life, len(asked.Indices))
+	for _, index := range asked.Indices {
+		n.Lives[index] = income.Life{Activation: epoch}
 	}
-	ended := slices.DeleteFunc(accounts, func(a beacon.Account) bool { return !a.Validator.Slashed && a.Validator.Exit > read.Epoch })
-	if len(ended) < len(absent) {
-		n.Forget(read.Epoch) // a draft would repeat the answer
-		return fmt.Errorf("epoch %d: the beacon node has left out %d active validators", read.Epoch, len(absent)-len(ended))
-	}
-	return nil
+	return n.Reader.Read(ctx, epoch, asked.Indices)
 }
 
 func (n *nodes) Listings(
@@ -156,7 +145,7 @@ func izarSince(chain *duty.Chain) (first duty.Epoch, hasCome bool) {
 }
 
 // addFromBeforeIzar looks for the keys that are not found yet in the last state that lists BLS keys. Most nodes have
-// pruned it, and the others take long to load it. So we ask about each key once, and a failure only leaves it unfound.
+// pruned it, and the others take long to load it. So we ask about a key again only if some node has failed to answer.
 func (n *nodes) addFromBeforeIzar(
 	ctx context.Context, slot duty.Slot, keys []tbls.PublicKey, found map[tbls.PublicKey]beacon.ValidatorState,
 ) {
@@ -167,15 +156,21 @@ func (n *nodes) addFromBeforeIzar(
 		_, isAsked := n.beforeIzar[key]
 		return isFound || isAsked
 	})
-	for _, key := range unasked {
-		n.beforeIzar[key] = nil
-	}
+	var states map[tbls.PublicKey]beacon.ValidatorState
+	isAnswered := true
 	for _, past := range n.Node.Pasts() {
-		if states, err := past.Validators(ctx, slot, unasked); err == nil {
-			for key, state := range states {
-				n.beforeIzar[key] = &state
-			}
+		var err error
+		if states, err = past.Validators(ctx, slot, unasked); err == nil {
+			isAnswered = true
 			break
+		}
+		isAnswered = isAnswered && errors.Is(err, beacon.ErrNoHistory)
+	}
+	for _, key := range unasked {
+		if state, isFound := states[key]; isFound {
+			n.beforeIzar[key] = &state
+		} else if isAnswered {
+			n.beforeIzar[key] = nil
 		}
 	}
 	for _, key := range keys {

@@ -66,10 +66,12 @@ type Payout struct {
 	Execution   int64              `json:"execution_gwei,string"`
 	PoolFee     int64              `json:"pool_fee_gwei,string"`
 	OperatorFee int64              `json:"operator_fee_gwei,string"`
-	Gwei        int64              `json:"payout_gwei,string"`
+	// OwnRecipient is the part of Execution that the chain has sent to the validators' own fee recipients.
+	OwnRecipient int64 `json:"own_recipient_gwei,string"`
+	Gwei         int64 `json:"payout_gwei,string"`
 }
 
-// Payouts divide a span's income. They add up to it exactly.
+// Payouts divide a span's income. With what went to own fee recipients, they add up to it exactly.
 type Payouts struct {
 	Span
 	Fees
@@ -78,7 +80,7 @@ type Payouts struct {
 
 // Payouts divides the income of a report that has no gaps.
 //
-// Each fee is its rate of a customer's total, rounded down, and nothing of a loss. The customer gets the rest.
+// Each fee is its rate of a customer's total, rounded down, and nothing of a loss. The customer gets the rest, less what it has.
 // The operators divide their fee by what each has earned for that customer.
 func (r *Report) Payouts(fees Fees) (*Payouts, error) {
 	if err := cmp.Or(fees.Check(), r.Err()); err != nil {
@@ -99,7 +101,12 @@ func (r *Report) Payouts(fees Fees) (*Payouts, error) {
 		total := p.Consensus + p.Execution
 		p.PoolFee, _ = fraction(max(0, total), int64(fees.Pool), int64(wholeRate))
 		p.OperatorFee, _ = fraction(max(0, total), int64(fees.Operators), int64(wholeRate))
-		p.Gwei = total - p.PoolFee - p.OperatorFee
+		for _, l := range c.lines {
+			if slices.Contains(r.roll.Validators[l.position].OwnTerms, l.term) {
+				p.OwnRecipient += l.Figures.Execution()
+			}
+		}
+		p.Gwei = total - p.PoolFee - p.OperatorFee - p.OwnRecipient
 		for i, part := range apportion(p.OperatorFee, earned) {
 			due[operators[i].OperatorID] += part
 		}

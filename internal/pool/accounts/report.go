@@ -30,11 +30,12 @@ func (q Query) Check() error {
 type Report struct {
 	By Grouping `json:"by"`
 	Span
-	Begins time.Time `json:"begins"` // the start of the first epoch
-	Ends   time.Time `json:"ends"`   // the end of the last
-	Gaps   []Gap     `json:"gaps"`
-	Total  Row       `json:"total"`
-	Rows   []Group   `json:"rows"`
+	Begins time.Time     `json:"begins"` // the start of the first epoch
+	Ends   time.Time     `json:"ends"`   // the end of the last
+	Gaps   []Gap         `json:"gaps"`
+	Total  Row           `json:"total"`
+	Rows   []Group       `json:"rows"`
+	Unpaid []UnpaidBlock `json:"unpaid_blocks,omitempty"` // they count as worth nothing
 
 	sums *sums
 	roll *Roll
@@ -89,6 +90,7 @@ func (k *Keeper) Report(ctx context.Context, q Query) (*Report, error) {
 		}
 		r.Gaps = append(r.Gaps, gap)
 	}
+	r.Unpaid = r.sums.unpaidIn(r.Span)
 	return r, r.group(p.register)
 }
 
@@ -134,13 +136,13 @@ func (p *pass) sum(ctx context.Context, r *Report, span Span) (err error) {
 	}
 	// Another process may have booked more meanwhile. So the gaps are just what these sums lack.
 	for _, lacking := range missing {
-		gap := Gap{lacking, Unread, "its file was lost while it was read"}
-		for _, failed := range gaps {
-			if failed.overlaps(lacking) {
-				gap.Reason, gap.Detail = failed.Reason, failed.Detail
+		for next := lacking.From; next <= lacking.To; {
+			gap := Gap{Span{next, next}, Unread, "its file was lost while it was read"}
+			if at := slices.IndexFunc(gaps, func(failed Gap) bool { return failed.overlaps(gap.Span) }); at >= 0 {
+				gap = Gap{Span{next, min(gaps[at].To, lacking.To)}, gaps[at].Reason, gaps[at].Detail}
 			}
+			r.Gaps, next = appendGap(r.Gaps, gap), gap.To+1
 		}
-		r.Gaps = append(r.Gaps, gap)
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func (k *Keeper) Run(ctx context.Context, log *slog.Logger) {
 			complain(err)
 			complainOfDraft(k.draftProblem)
 		}
-		wait.Sleep(ctx, 2*k.slot())
+		wait.Sleep(ctx, k.slot())
 	}
 }
 

@@ -29,6 +29,9 @@ type sheet struct {
 	Lines []byte `codec:"4,lines"`
 	// Unlisted are the validators that the pool held, and that the chain was not known to have activated.
 	Unlisted []unlistedRun `codec:"5,unlisted"`
+	// Unpaid are the blocks that show no payment to their fee recipient.
+	Unpaid  []UnpaidBlock `codec:"100,unpaid_blocks"`
+	Unknown codec.Unknown
 }
 
 // line is what one generation of one validator's members did and earned.
@@ -154,6 +157,7 @@ func (s *sheet) total() (total Row, _ error) {
 type sums struct {
 	byPosition [][]line
 	unlisted   []unlistedRun // of all its sheets
+	unpaid     []UnpaidBlock // likewise
 
 	// These are kept from one sheet to the next, for their memory.
 	plain   bytes.Buffer
@@ -201,6 +205,7 @@ func (t *sums) addSheet(s *sheet, chosen choice) error {
 		return s.errUnreadable()
 	}
 	t.entries, t.unlisted = t.entries[:0], append(t.unlisted, s.Unlisted...)
+	t.unpaid = append(t.unpaid, s.Unpaid...)
 	in := scanner{rest: t.plain.Bytes()}
 	for position := 0; len(in.rest) > 0; {
 		number := int(in.under(uint64(len(t.entries) + 1)))
@@ -226,10 +231,21 @@ func (t *sums) addSheet(s *sheet, chosen choice) error {
 
 // add adds other sums, or with a sign of -1 takes them off.
 func (t *sums) add(other *sums, sign int64) {
-	t.unlisted = append(t.unlisted, other.unlisted...)
+	t.unlisted, t.unpaid = append(t.unlisted, other.unlisted...), append(t.unpaid, other.unpaid...)
 	for l := range other.lines() {
 		t.at(l.position, l.generation, l.term).add(&l.Row, sign)
 	}
+}
+
+// unpaidIn returns, in order, a span's unpaid blocks.
+func (t *sums) unpaidIn(span Span) (unpaid []UnpaidBlock) {
+	for _, block := range t.unpaid {
+		if span.overlaps(Span{block.Epoch, block.Epoch}) {
+			unpaid = append(unpaid, block)
+		}
+	}
+	slices.SortFunc(unpaid, func(a, b UnpaidBlock) int { return cmp.Compare(a.Slot, b.Slot) })
+	return slices.Compact(unpaid)
 }
 
 // lines yields all lines, by position and then by generation.

@@ -50,7 +50,7 @@ func (t *sums) sheet(pool manifest.Digest, span Span) *sheet {
 		}
 	}
 	fresh := newSheet(pool, span, t.lines())
-	fresh.Unlisted = idle.runs()
+	fresh.Unlisted, fresh.Unpaid = idle.runs(), t.unpaidIn(span)
 	return fresh
 }
 

@@ -128,6 +128,7 @@ func (c *command) begin(needed ...ripeChoice) error {
 	if err := cmp.Or(c.checkHead(), c.CheckHotKey()); err != nil {
 		return err
 	}
+	c.shareCustomers()
 	// What waits stays in the status, and a command that needs it says so. Only a file for a wallet cannot be passed over.
 	err := c.confirmRipe(append(needed, c.isBackedByKeys)...)
 	if _, isExported := errors.AsType[*sender.ExportedError](err); isExported || c.ctx.Err() != nil {

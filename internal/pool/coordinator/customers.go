@@ -13,6 +13,13 @@ func (p *Pool) Customers() (customers.Book, error) { return p.folder.Customers(p
 // Customers is Pool.Customers.
 func (l Look) Customers() (customers.Book, error) { return l.c.Customers() }
 
+// shareCustomers gives the folder and a shared store each other's customers, so that either can be lost.
+func (p *Pool) shareCustomers() {
+	if p.folder.Store.IsShared() {
+		_ = p.folder.UpdateCustomers(func(customers.Book) {}) // damaged customers fail a report, and must hold up no exit
+	}
+}
+
 // noteCustomer gives a customer, for their whole lives, those of some validators that have no shares yet.
 // It comes before they are ordered, so that no interruption leaves one without its customer.
 func (p *Pool) noteCustomer(name string, validatorIDs []manifest.Digest) error {

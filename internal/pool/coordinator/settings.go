@@ -89,7 +89,7 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 
 func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next duty.Epoch) error {
 	now := time.Now()
-	return p.folder.UpdateCustomers(func(book customers.Book) {
+	return p.folder.DecideCustomers(func(book customers.Book) {
 		for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.Customer }) {
 			term := customers.Term{Name: change.To}
 			if from != nil {

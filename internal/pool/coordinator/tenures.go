@@ -19,14 +19,17 @@ import (
 // Final returns the state of the records that are final, and the epoch before which all are.
 func (l Look) Final() (*poolstate.State, duty.Epoch) { return l.c.FinalState(), l.c.log.FinalEpoch() }
 
-// Tenures tells take when each generation of some validators began, and whether the newest has shown its certificate.
+// Tenures tells take when each generation of some validators began, and whether that is settled.
 // Certificates are slow to fetch and to verify. So past the first validators, it goes by the members' word.
-func (l Look) Tenures(validators []*poolstate.Validator, take func(position int, _ []survey.Tenure, isCertified bool)) error {
+func (l Look) Tenures(validators []*poolstate.Validator, take func(position int, _ []survey.Tenure, isSettled bool)) error {
 	const mostCertified = 2000
 	if len(validators) == 0 {
 		return nil
 	}
-	tell := func(k *survey.Key) { take(k.Position, k.Tenures(), k.Certificate(k.Last()) != nil) }
+	tell := func(k *survey.Key) {
+		tenures, isSettled := k.Tenures()
+		take(k.Position, tenures, isSettled)
+	}
 	first := min(len(validators), mostCertified)
 	keys, err := l.c.surveyed(validators[:first])
 	for _, k := range keys {

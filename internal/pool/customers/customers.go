@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -36,8 +37,18 @@ func CheckName(name string) error {
 	return nil
 }
 
-// Canonical returns the one spelling of a name. Some systems save a letter and its accent apart.
-func Canonical(name string) string { return norm.NFC.String(name) }
+var (
+	// The two joiners change the look of some scripts and emoji. Beside ASCII, or at an end, they show nothing.
+	idleJoiners = regexp.MustCompile(`(^|[[:ascii:]])[\x{200c}\x{200d}]+|[\x{200c}\x{200d}]+($|[[:ascii:]])`)
+	invisible   = regexp.MustCompile(`[^\P{Cf}\x{200c}\x{200d}]`)
+)
+
+// Canonical returns the one spelling of all names that look alike. Some systems save a letter and its accent apart, and
+// text from a web page or a mail brings other kinds of space, and marks that do not show.
+func Canonical(name string) string {
+	name = idleJoiners.ReplaceAllString(invisible.ReplaceAllString(name, ""), "$1$2")
+	return norm.NFC.String(strings.Join(strings.Fields(name), " "))
+}
 
 // Term is the time of one customer: from an epoch, until the next term begins.
 type Term struct {
@@ -133,9 +144,20 @@ func (b Book) Groups() (groups []Group) {
 	return groups
 }
 
-// Merge takes from another copy of the book each history that is later than ours.
+// IsBehind reports whether Merge would change some validator's terms.
+func (b Book) IsBehind(groups []Group) bool {
+	merged := maps.Clone(b)
+	merged.Merge(groups)
+	return !maps.EqualFunc(b, merged, func(ours, theirs History) bool { return slices.Equal(ours.Terms, theirs.Terms) })
+}
+
+// Merge takes from another copy of the book each history that is later than ours. It gives each name its one spelling.
 func (b Book) Merge(groups []Group) {
 	for _, group := range groups {
+		group.Terms = slices.Clone(group.Terms)
+		for i := range group.Terms {
+			group.Terms[i].Name = Canonical(group.Terms[i].Name)
+		}
 		for _, validator := range group.Validators {
 			if b[validator].Changed < group.Changed {
 				b[validator] = group.History

@@ -39,27 +39,32 @@ func (f *Folder) Customers(hotKey manifest.Key) (customers.Book, error) {
 	return book, err
 }
 
-// ErrForeignCustomers says that only the store has customers, and that the hot key has not signed them.
+// ErrForeignCustomers says that the store has later customers than the folder, and that the hot key has not signed them.
 var ErrForeignCustomers = errors.New("the store's customers were edited, or are from before the present hot key, and " +
-	"this folder has no " + CustomersFile + ": copy that from a folder that has it, or run `splitkey pool settings apply`")
+	"this folder has no " + CustomersFile + " with their changes: " +
+	"copy that from a folder that has it, or run `splitkey pool settings apply`")
 
 // readCustomers also returns both copies. One that is missing, or does not count, is nil.
+// A store that is not shared gets no change before the file does, so there the file alone counts, also if it was restored.
 func (f *Folder) readCustomers(hotKey manifest.Key) (customers.Book, [2]*signedCustomers, error) {
 	filed, fileErr := f.filedCustomers()
 	stored, storeErr := store.LatestDocument(f.Store, customersFormat)
-	err := errors.Join(fileErr, storeErr)
-	if err == nil && stored != nil && (stored.Signer != hotKey || !stored.isWhole(f.Pool)) {
-		if stored = nil; filed == nil {
+	book, err := customers.Book{}, errors.Join(fileErr, storeErr)
+	if filed != nil {
+		book.Merge(filed.Groups)
+	}
+	isNeeded := filed == nil || f.Store.IsShared()
+	switch {
+	case err != nil || stored == nil:
+	case stored.Signer != hotKey || !stored.isWhole(f.Pool):
+		if isNeeded && book.IsBehind(stored.Groups) {
 			err = ErrForeignCustomers
 		}
+		stored = nil
+	case isNeeded:
+		book.Merge(stored.Groups)
 	}
-	book, copies := customers.Book{}, [2]*signedCustomers{filed, stored}
-	for _, one := range copies {
-		if one != nil {
-			book.Merge(one.Groups)
-		}
-	}
-	return book, copies, err
+	return book, [2]*signedCustomers{filed, stored}, err
 }
 
 // filedCustomers takes any signer, since the file outlasts a lost hot key. Its signature only shows damage.
@@ -79,14 +84,21 @@ func (f *Folder) filedCustomers() (*signedCustomers, error) {
 }
 
 // UpdateCustomers changes the customers, and brings both copies up to date. The folder must have the present hot key.
+// Foreign customers stay in the store, so that reports go on failing until a person has decided.
 func (f *Folder) UpdateCustomers(change func(customers.Book)) error {
-	return f.updateCustomers(manifest.KeyOf(f.hotKey), change)
+	return f.updateCustomers(manifest.KeyOf(f.hotKey), false, change)
+}
+
+// DecideCustomers is UpdateCustomers, and also replaces foreign customers.
+func (f *Folder) DecideCustomers(change func(customers.Book)) error {
+	return f.updateCustomers(manifest.KeyOf(f.hotKey), true, change)
 }
 
 // updateCustomers takes the key by which the store's copy counts.
-func (f *Folder) updateCustomers(signer manifest.Key, change func(customers.Book)) error {
+func (f *Folder) updateCustomers(signer manifest.Key, replacesForeign bool, change func(customers.Book)) error {
 	book, copies, err := f.readCustomers(signer)
-	if err != nil && !errors.Is(err, ErrForeignCustomers) {
+	isForeign := errors.Is(err, ErrForeignCustomers)
+	if err != nil && !isForeign {
 		return err
 	}
 	if change(book); len(book) == 0 {
@@ -100,7 +112,7 @@ func (f *Folder) updateCustomers(signer manifest.Key, change func(customers.Book
 		return nil
 	}
 	next.Signature = manifest.Sign(f.hotKey, manifest.SignedDigest(customersFormat, next))
-	if err := disk.Save(f.Path(CustomersFile), customersFormat.Encode(&next)); err != nil {
+	if err := disk.Save(f.Path(CustomersFile), customersFormat.Encode(&next)); err != nil || isForeign && !replacesForeign {
 		return err
 	}
 	return store.SaveDocument(f.Store, customersFormat, &next)
@@ -112,5 +124,5 @@ func (f *Folder) handOverCustomers(former manifest.Key) error {
 	if isOwed := err == nil && copies[1] != nil; !isOwed { // damaged customers must not keep a stolen key in force
 		return nil
 	}
-	return f.updateCustomers(former, func(customers.Book) {})
+	return f.updateCustomers(former, false, func(customers.Book) {})
 }

@@ -59,8 +59,13 @@ func (s *source) readBlocks(ctx context.Context, d *draft) error {
 	return s.readSlashings(ctx, income, accounts)
 }
 
-// anyActiveBy reports whether, by the head's state, one of some validators became active in an epoch or before it.
+// anyActiveBy reports whether one of some validators became active in an epoch or before it, by Lives or by the head's state.
 func (s *source) anyActiveBy(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (bool, error) {
+	for _, index := range indices {
+		if life, isKnown := s.Lives[index]; isKnown && life.Activation <= epoch {
+			return true, nil
+		}
+	}
 	accounts, err := s.past.Accounts(ctx, s.head, indices)
 	return slices.ContainsFunc(accounts, func(a beacon.Account) bool { return a.Validator.Activation <= epoch }), err
 }
@@ -79,7 +84,7 @@ func (s *source) readProposals(ctx context.Context, income *Epoch, first duty.Sl
 			}
 			continue
 		}
-		reward, err := s.past.BlockReward(ctx, blocks[at])
+		reward, err := s.past.BlockReward(ctx, blocks[at], mostBlockReward)
 		if err != nil {
 			return err
 		}
@@ -103,8 +108,11 @@ func (s *source) readAttestations(ctx context.Context, d *draft) error {
 	unpaid := false
 	for _, reward := range rewards {
 		if v := income.find(reward.Index); v != nil {
+			if err := checkAttestation(reward); err != nil {
+				return err
+			}
 			answered[v.Index] = true
-			v.SourceGwei, v.TargetGwei, v.HeadGwei, v.InactivityGwei = reward.Source, reward.Target, reward.Head, reward.Inactivity
+			v.SourceGwei, v.TargetGwei, v.HeadGwei, v.InactivityGwei = reward.Source, reward.Target, reward.Head, int64(reward.Inactivity)
 			unpaid = unpaid || v.Attestation != NotDue && v.HeadGwei == 0
 		}
 	}

@@ -2,6 +2,7 @@ package income
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/gob"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -51,35 +53,45 @@ func (r *Reader) Draft(ctx context.Context, indices []duty.ValidatorIndex) error
 	// A node that is stuck would have nothing to draft, and so would never fail.
 	slices.SortStableFunc(sources, func(a, b *source) int { return int(b.chain.EpochOf(b.head)) - int(a.chain.EpochOf(a.head)) })
 	for _, s := range sources {
-		err := s.draftAll(ctx, inOrder(indices))
-		if err == nil {
+		isWhole, err := s.draftAll(ctx, inOrder(indices))
+		if isWhole {
 			return nil
 		}
 		failures = append(failures, err)
+	}
+	if slices.Contains(failures, nil) { // some node lacks only what any node may
+		return nil
 	}
 	return errors.Join(failures...)
 }
 
 // draftAll begins with the oldest epoch, whose states go first. One epoch's failure must not cost the others their drafts.
-func (s *source) draftAll(ctx context.Context, indices []duty.ValidatorIndex) (failure error) {
+// A node may lack an epoch that is final, or that was over before our first draft: Read will say so. To lack another is a failure.
+func (s *source) draftAll(ctx context.Context, indices []duty.ValidatorIndex) (isWhole bool, failure error) {
 	const reorgEpochs = 3 // how far back drafts are looked at again. Read finds a deeper reorg
-	present := s.chain.EpochOf(s.head)
+	present, isWhole := s.chain.EpochOf(s.head), true
+	s.began = cmp.Or(s.began, present)
 	for epoch := max(s.unsettled(), s.undrafted); epoch < present && ctx.Err() == nil; epoch++ {
-		d, changed, err := s.advance(ctx, epoch, indices)
-		if isPruned(err) {
-			err = nil // Read will say so
+		wanted := slices.DeleteFunc(slices.Clone(indices), func(v duty.ValidatorIndex) bool { return epoch < s.Lives[v].WantedFrom })
+		if len(wanted) == 0 {
+			continue
+		}
+		d, changed, err := s.advance(ctx, epoch, wanted)
+		isWhole = isWhole && err == nil
+		if isPruned(err) && epoch < max(s.finalized, s.began) {
+			err = nil
 		}
 		if changed {
 			err = errors.Join(err, s.save(d))
 		}
 		if err != nil && failure == nil {
-			failure = fmt.Errorf("epoch %d: %w", epoch, err)
+			isWhole, failure = false, fmt.Errorf("epoch %d: %w", epoch, err)
 		}
-		if failure == nil && epoch+reorgEpochs < present {
+		if isWhole && epoch+reorgEpochs < present {
 			s.undrafted = epoch + 1
 		}
 	}
-	return failure
+	return isWhole, failure
 }
 
 // advance returns an epoch's draft on the node's chain, as complete as the node's head allows.
@@ -155,7 +167,7 @@ func (s *source) soundDraft(ctx context.Context, epoch duty.Epoch, indices []dut
 		} else if err != nil {
 			return nil, err
 		}
-		newcomers := slices.DeleteFunc(slices.Clone(indices), func(v duty.ValidatorIndex) bool { return has(d.Asked, v) })
+		newcomers := slices.DeleteFunc(slices.Clone(indices), func(v duty.ValidatorIndex) bool { return d.Income.find(v) != nil })
 		if active, err := s.anyActiveBy(ctx, epoch, newcomers); err != nil {
 			return nil, err
 		} else if !active {
@@ -172,6 +184,19 @@ func draftName(epoch duty.Epoch, attested bool) string {
 		return fmt.Sprintf("%d-whole.draft1", epoch)
 	}
 	return fmt.Sprintf("%d-blocks.draft1", epoch)
+}
+
+// DraftedIn returns, in order, the epochs that have a draft in a folder.
+func DraftedIn(dir string) (epochs []duty.Epoch) {
+	files, _ := os.ReadDir(dir) // a reading of any epoch names the failure
+	for _, file := range files {
+		var epoch duty.Epoch
+		if _, err := fmt.Sscanf(file.Name(), "%d-", &epoch); err == nil {
+			epochs = append(epochs, epoch)
+		}
+	}
+	slices.Sort(epochs)
+	return slices.Compact(epochs)
 }
 
 func (r *Reader) save(d *draft) error {

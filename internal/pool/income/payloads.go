@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -72,6 +73,10 @@ func (v valuer) valuePayload(ctx context.Context, p *Proposal, hash duty.Root) e
 	if err != nil {
 		return err
 	}
+	// From Gloas on, a header counts gas in another way than the receipts do.
+	if b.GasUsed != nil && *b.GasUsed != b.gasOfReceipts() {
+		return fmt.Errorf("execution node %s: the receipts have %d gas, and their block %d", v.node.Name(), b.gasOfReceipts(), *b.GasUsed)
+	}
 	p.Source, p.FeeRecipient, p.Wei = Local, *b.Coinbase, b.priorityFees()
 	var wanted duty.Address
 	if v.FeeRecipient != nil {
@@ -122,22 +127,32 @@ func (v valuer) valueBid(ctx context.Context, p *Proposal, bid *beacon.WinningBi
 	if bid.PaymentGwei == 0 {
 		return nil
 	}
-	// Nothing enforces an execution payment, so it counts as far as transfers to the fee recipient show it.
+	paid, err := v.executionPayment(ctx, b, p.FeeRecipient, weiOf(bid.PaymentGwei))
+	if err == nil {
+		p.Wei.Add(p.Wei, paid)
+	}
+	return err
+}
+
+// executionPayment returns how much of a promised payment a block's transfers show. Nothing enforces that payment.
+// Anybody may send the fee recipient ether, such as a deposit. So a transfer from another account than the builder's
+// counts only if it ends the block, and is just what was promised.
+func (v valuer) executionPayment(ctx context.Context, b payload, to duty.Address, promised *big.Int) (*big.Int, error) {
 	paid := new(big.Int)
 	for position, outcome := range b.outcomes {
-		if outcome.To != p.FeeRecipient || outcome.From == p.FeeRecipient || outcome.Status != 1 {
+		isBuilders := outcome.From == *b.Coinbase
+		if outcome.To != to || outcome.From == to || outcome.Status != 1 || !isBuilders && position < len(b.outcomes)-1 {
 			continue
 		}
-		if outcome.From == *b.Coinbase || position == len(b.outcomes)-1 {
-			sent, err := v.node.Sent(ctx, b.Payload, position)
-			if err != nil {
-				return err
-			}
+		sent, err := v.node.Sent(ctx, b.Payload, position)
+		if err != nil {
+			return nil, err
+		}
+		if isBuilders || sent.Cmp(promised) == 0 {
 			paid.Add(paid, sent)
 		}
 	}
-	p.Wei.Add(p.Wei, paid)
-	return nil
+	return slices.MinFunc([]*big.Int{paid, promised}, (*big.Int).Cmp), nil
 }
 
 // firstBidFrom returns the bid of the first block in a slot or after it. That block must be final.
@@ -183,6 +198,13 @@ func (v valuer) findPayload(ctx context.Context, slot duty.Slot, hash duty.Root)
 		return nil, fmt.Errorf("execution node %s has not reached slot %d", v.node.Name(), slot)
 	}
 	return v.node.PayloadWithHash(ctx, hash)
+}
+
+func (b payload) gasOfReceipts() (gas execution.Quantity) {
+	for _, outcome := range b.outcomes {
+		gas += outcome.GasUsed
+	}
+	return gas
 }
 
 // priorityFees returns what the transactions paid the coinbase for their gas. The base fee is burnt.

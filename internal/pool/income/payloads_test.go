@@ -21,7 +21,7 @@ type lastTransaction struct {
 	wei, status execution.Quantity
 }
 
-func nodeWithBlock(t *testing.T, coinbase duty.Address, last lastTransaction) *execution.Client {
+func nodeWithBlock(t *testing.T, coinbase duty.Address, last lastTransaction, edits ...func(answers object)) *execution.Client {
 	receipt := func(id byte, status execution.Quantity) execution.Receipt {
 		return execution.Receipt{Transaction: duty.Root{id}, Status: status, GasUsed: 50, GasPrice: 9}
 	}
@@ -34,6 +34,9 @@ func nodeWithBlock(t *testing.T, coinbase duty.Address, last lastTransaction) *e
 		"eth_getBlockReceipts": []execution.Outcome{{Receipt: receipt(1, 1)}, {Receipt: receipt(2, last.status), From: last.from, To: last.to}},
 
 		"eth_getTransactionByBlockHashAndIndex": object{"hash": duty.Root{2}, "value": last.wei},
+	}
+	for _, edit := range edits {
+		edit(answers)
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request struct{ Method string }

@@ -21,7 +21,17 @@ type Reader struct {
 	// FeeRecipient, if set, returns a validator's present setting. That helps to tell a builder's payment from fees.
 	FeeRecipient func(duty.ValidatorIndex) duty.Address
 
+	// Lives may have any of the validators. A node that leaves out one that is known to be active has failed.
+	Lives map[duty.ValidatorIndex]Life
+
+	began     duty.Epoch // of the first Draft
 	undrafted duty.Epoch // Draft need not look at earlier epochs again
+}
+
+// Life is what a Reader's caller knows of a validator.
+type Life struct {
+	Activation duty.Epoch
+	WantedFrom duty.Epoch // no earlier epoch is drafted for it
 }
 
 // source is one beacon node, and how far its chain had come when a reading began.

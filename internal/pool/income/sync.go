@@ -47,6 +47,10 @@ func (s *source) readSync(ctx context.Context, income *Epoch, blocks []beacon.He
 				return err
 			}
 			seatGwei = c.seatReward(body.SyncBits, rewards)
+			isExplained := mayBeEmpty || slices.Equal(rewards, c.rewards(body.SyncBits, seatGwei))
+			if !isExplained || !c.canPay(rewards, s.chain.SlotsPerEpoch) {
+				return fmt.Errorf("a beacon node names sync rewards that the block of slot %d cannot have paid", block.Slot)
+			}
 		}
 		for i, gwei := range rewards {
 			income.find(c.members[i]).addSync(gwei)
@@ -77,6 +81,13 @@ func (c syncCommittee) seatReward(bits []byte, rewards []int64) int64 {
 		}
 	}
 	return 0
+}
+
+// canPay reports whether no member's reward or penalty is more than its seats can earn in one block.
+func (c syncCommittee) canPay(rewards []int64, slotsPerEpoch uint64) bool {
+	allSigned := slices.Repeat([]byte{0xff}, len(c.seats)/8)
+	most := c.rewards(allSigned, mostSyncRewards/int64(slotsPerEpoch)/int64(len(c.seats)))
+	return slices.EqualFunc(rewards, most, func(gwei, most int64) bool { return -most <= gwei && gwei <= most })
 }
 
 func (v *Validator) addSync(gwei int64) {

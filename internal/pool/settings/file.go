@@ -206,8 +206,9 @@ func (c *comparison) refuse(line int, column Column, format string, args ...any)
 func (c *comparison) compareRow(line int, cells []string) {
 	c.Rows++
 	switch key, isKey := c.keyOf(cells); {
-	case len(cells) < len(c.header) || !isBlank(cells[len(c.header):]): // a missing cell must not clear a setting
-		c.refuse(line, "", "it has %d cells, and the header has %d", len(cells), len(c.header))
+	case len(cells) != len(c.header): // a missing cell must not clear a setting, nor a stray comma cut a name short
+		c.refuse(line, "", "it has %d cells, and the header has %d; put a cell that holds a %q in quotes",
+			len(cells), len(c.header), c.reader.Comma)
 	case !isKey:
 		c.refuse(line, keyColumn, "it is no validator's public key, which has 96 hex digits")
 	case c.present[key] == nil:
@@ -236,6 +237,8 @@ func (c *comparison) compareCell(line int, present Row, column Column, cell stri
 	switch err := wanted.set(column, given); {
 	case !utf8.ValidString(cell):
 		c.refuse(line, column, "it is not UTF-8: save the file as CSV UTF-8")
+	case csvtext.IsError(tidy(cell)):
+		c.refuse(line, column, "%.50q looks like a spreadsheet's error; if it is meant, put an apostrophe before it", given)
 	case err != nil && column == Builders: // a URL may hold a secret
 		c.refuse(line, column, "%v", err)
 	case err != nil:

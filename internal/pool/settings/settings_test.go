@@ -45,7 +45,7 @@ func TestAFileIsReadAsPeopleSaveIt(t *testing.T) {
 		"\ufeffsep=;\r\nOur validators\r\n\r\nCustomer;Public Key\r\n#1;K2\r\n;\r\n": `5 customer "#1"`,
 		"pubkey\tnotes\tGas Limit\n# old\nK2\ta, b\t36,000,000\n":                    `3 gas_limit "36000000"`,
 		"pubkey;gas_limit\nK1;36.000.000\nK2;45000000.0":                             `2 gas_limit "36000000"; 3 gas_limit "45000000"`,
-		"pubkey, builders, customer\nK1, FALSE, \"A, B\"\nK2, yes , ,,":              `2 customer "A, B"; 2 builders "no"; 3 builders "yes"`,
+		"pubkey, builders, customer\nK1, FALSE, \"A, B\"\nK2, yes , ":                `2 customer "A, B"; 2 builders "no"; 3 builders "yes"`,
 		"pubkey,fee_recipient\nK1,0xAB" + strings.Repeat("0", 38):                    ``,
 		"pubkey,customer,graffiti\nK3,'=Bell,gone":                                   `2 customer "=Bell"`,
 		"pubkey,note,customer\nK1,\"two\nlines\",Acme\nK2,,007":                      `4 customer "007"`,

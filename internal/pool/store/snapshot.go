@@ -14,8 +14,8 @@ import (
 
 // Snapshot returns a copy in memory of a pool's store, as that store was at one moment.
 // It takes no lock and writes nothing, so it works beside any command. What is saved in the copy is lost at Close.
-// Certificates are most of a store, and a reader needs only those of stops. So the copy has only imported keys'.
-// Bodies and deposits, which only grow, are copied when they are first needed.
+// Certificates are most of a store, and most readers need only those of stops. So the copy begins with imported keys'.
+// The others are copied when they are asked for, and so are bodies and deposits, which only grow.
 func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Store, error) {
 	memory, err := openSQLite("snapshot", "memory")
 	if err != nil {
@@ -23,20 +23,25 @@ func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Stor
 	}
 	s := &Store{name: location, db: memory}
 	s.uncopied = map[string]func() error{}
-	s.copyAgain = func(t table) error { return s.copyFrom(context.WithoutCancel(ctx), location, pool, t) }
+	s.copyAgain = func(t table, where statement) error {
+		return s.copyFrom(context.WithoutCancel(ctx), location, pool, where, t)
+	}
 	var atOnce []table
 	for _, t := range tables {
 		if t.name == "bodies" || t.name == "deposits" {
-			s.uncopied[t.name] = func() error { return s.copyAgain(t) }
+			s.uncopied[t.name] = func() error { return s.copyAgain(t, allRows) }
 		} else {
 			atOnce = append(atOnce, t)
 		}
 	}
-	if err := s.copyFrom(ctx, location, pool, atOnce...); err != nil {
+	if err := s.copyFrom(ctx, location, pool, allRows, atOnce...); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s.claimFor(pool)
 }
+
+// allRows is the empty WHERE clause.
+var allRows statement
 
 // need comes before each use of a table that a snapshot may not have copied yet.
 func (s *Store) need(table string) error {
@@ -49,7 +54,7 @@ func (s *Store) need(table string) error {
 	return nil
 }
 
-func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Digest, tables ...table) (err error) {
+func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Digest, where statement, tables ...table) (err error) {
 	var source database
 	if IsURL(location) {
 		source, s.name, err = connect(ctx, location, pool)
@@ -67,14 +72,14 @@ func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Dig
 		return s.Damaged(err)
 	}
 	for _, t := range tables {
-		if err := s.copyTable(source, t); err != nil {
+		if err := s.copyTable(source, t, where); err != nil {
 			return s.Damaged(err)
 		}
 	}
 	return nil
 }
 
-func (s *Store) copyTable(source database, t table) error {
+func (s *Store) copyTable(source database, t table, where statement) error {
 	if found, err := source.hasTable(t.name); err != nil || !found {
 		return err
 	}
@@ -90,10 +95,11 @@ func (s *Store) copyTable(source database, t table) error {
 	if t.name == documents.name {
 		statements = append(statements, do(`DELETE FROM documents`))
 	}
-	query := do(`SELECT * FROM ` + t.name)
-	if t.name == "certificates" { // an import's validator id begins with that word
-		query = do(query.text+` WHERE ticket >= $1 AND ticket < $2`, []byte("imported"), []byte("importee"))
+	query := where
+	if t.name == certificateTable.name && where.text == "" { // an import's validator id begins with that word
+		query = do(` WHERE ticket >= $1 AND ticket < $2`, []byte("imported"), []byte("importee"))
 	}
+	query.text = `SELECT * FROM ` + t.name + query.text
 	err := source.eachRow(query, columns, func() error {
 		statements = append(statements, do(insert, append([]any(nil), row...)...))
 		return nil
@@ -107,7 +113,7 @@ func (s *Store) copyTable(source database, t table) error {
 // LatestDocument is Document, but a snapshot first copies the documents again. A server keeps its snapshot for months.
 func LatestDocument[T any](s *Store, format codec.Format[T]) (*T, error) {
 	if s.copyAgain != nil {
-		if err := s.copyAgain(documents); err != nil {
+		if err := s.copyAgain(documents, allRows); err != nil {
 			return nil, err
 		}
 	}

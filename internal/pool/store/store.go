@@ -34,6 +34,8 @@ type table struct {
 
 var documents = table{"documents", []string{"name TEXT", "record BYTEA"}, "name"}
 
+var certificateTable = table{"certificates", []string{"ticket BYTEA", "sharing BYTEA", "generation BIGINT", "record BYTEA"}, "ticket, sharing"}
+
 var tables = []table{
 	{"owner", []string{"version BIGINT", "pool BYTEA"}, "pool"},
 	{"entries", []string{"height BIGINT", "digest BYTEA", "record BYTEA"}, "height"}, // of a log from before the chain's
@@ -42,7 +44,7 @@ var tables = []table{
 	{"bodies", []string{"hash BYTEA", "body BYTEA"}, "hash"},
 	documents,
 	{"operators", []string{"id BIGINT", "record BYTEA"}, "id"},
-	{"certificates", []string{"ticket BYTEA", "sharing BYTEA", "generation BIGINT", "record BYTEA"}, "ticket, sharing"},
+	certificateTable,
 	{"erasures", []string{"ticket BYTEA", "operator BIGINT", "generation BIGINT"}, "ticket, operator"},
 	{"deposits", []string{"pubkey BYTEA", "batch BIGINT"}, "pubkey"},
 }
@@ -74,9 +76,9 @@ type Store struct {
 	remote    bool
 	db        database
 	failed    bool
-	uncopied  map[string]func() error // see Snapshot
-	copyAgain func(table) error       // nil but for a snapshot
-	unsound   int                     // how many of its records were found to be false
+	uncopied  map[string]func() error              // see Snapshot
+	copyAgain func(t table, where statement) error // nil but for a snapshot
+	unsound   int                                  // how many of its records were found to be false
 }
 
 // Open opens a pool's store, and creates an empty one if there is none. The location is a file's path, or a URL.
@@ -148,6 +150,9 @@ func (s *Store) claim(pool manifest.Digest) error {
 
 // Close closes the database.
 func (s *Store) Close() error { return s.db.close() }
+
+// IsShared reports whether other folders may use the store too.
+func (s *Store) IsShared() bool { return s.remote }
 
 // Failed reports whether the store's disk or server has failed since the store was opened.
 func (s *Store) Failed() bool { return s.failed }

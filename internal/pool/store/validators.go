@@ -24,7 +24,11 @@ func (s *Store) Certificates(validatorIDs []manifest.Digest) (all []manifest.Cer
 		for i := range chunk {
 			places, arguments = append(places, fmt.Sprint("$", i+1)), append(arguments, chunk[i][:])
 		}
-		query := `SELECT record FROM certificates WHERE ticket IN (` + strings.Join(places, ", ") + `)`
+		where := ` WHERE ticket IN (` + strings.Join(places, ", ") + `)`
+		if s.copyAgain != nil {
+			_ = s.copyAgain(certificateTable, do(where, arguments...)) // the caller asks the members for what it lacks
+		}
+		query := `SELECT record FROM certificates` + where
 		var encoded []byte
 		err := s.eachRow(do(query, arguments...), []any{&encoded}, func() error {
 			if c, err := manifest.CertificateFormat.Decode(encoded); err == nil {

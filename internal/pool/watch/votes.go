@@ -80,7 +80,7 @@ func countVotes(epoch duty.Epoch, owing []duty.ValidatorIndex, rewards []beacon.
 			return nil, fmt.Errorf("the rewards of epoch %d lack validator %d", epoch, index)
 		}
 		reward := rewards[0]
-		total.Gwei += reward.Source + reward.Target + reward.Head + reward.Inactivity
+		total.Gwei += reward.Source + reward.Target + reward.Head + int64(reward.Inactivity)
 		total.Leak = total.Leak || reward.Source == 0 || reward.Target == 0
 		vote := voteOf(reward)
 		votes[index] = vote
