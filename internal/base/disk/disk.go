@@ -5,6 +5,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"os"
 	"path/filepath"
 )
 
@@ -56,8 +57,7 @@ func replaceWith(fs FS, name string, contents func() ([]byte, error)) error {
 
 // replaceBy takes a function that writes the new file, and syncs it.
 func replaceBy(fs FS, name string, fill func(File) error) error {
-	// With one name for all writers, a crash leaves at most one stale copy, and the next Replace removes it.
-	temp := name + ".tmp"
+	temp := temporary(name)
 	f, err := fs.Create(temp)
 	if err != nil {
 		return err
@@ -70,6 +70,17 @@ func replaceBy(fs FS, name string, fill func(File) error) error {
 		return errors.Join(err, f.Close())
 	}
 	if err := f.Close(); err != nil { // only now may another writer have that name
+		return err
+	}
+	return fs.SyncDir()
+}
+
+// temporary is one name for all writers. So a crash leaves at most one stale copy, and the next Replace removes it.
+func temporary(name string) string { return name + ".tmp" }
+
+// RemoveStaleCopy durably removes what a crash in a Replace has left. Only the file's one writer may call it.
+func RemoveStaleCopy(fs FS, name string) error {
+	if err := fs.Remove(temporary(name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return fs.SyncDir()

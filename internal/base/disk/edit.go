@@ -15,7 +15,11 @@ type Editable interface {
 	io.WriterAt
 	Sync() error
 	Close() error
+	// Alone reports whether it is certain that nobody else has the file open.
+	Alone() bool
 }
+
+type editable struct{ *os.File }
 
 // Edit refuses a file with a second name, which may be a backup, and one that others can get at.
 func (d folder) Edit(name string) (Editable, error) {
@@ -31,5 +35,5 @@ func (d folder) Edit(name string) (Editable, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return f, nil
+	return editable{f}, nil
 }

@@ -117,7 +117,24 @@ func LockFile(dir string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = tryLock(f, syscall.LOCK_EX)
+	return hold(f)
+}
+
+// LockItself is Lock by the folder's own inode, so that no removal of a file ends the claim. The two do not exclude each other.
+func LockItself(dir string) (io.Closer, error) {
+	f, err := os.Open(itself(dir))
+	if err == nil {
+		f, err = hold(f)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return heldLock{f}, nil
+}
+
+// hold locks a file, or closes it.
+func hold(f *os.File) (*os.File, error) {
+	err := tryLock(f, syscall.LOCK_EX)
 	if errors.Is(err, ErrLocked) {
 		time.Sleep(50 * time.Millisecond) // CheckLock holds the lock for an instant
 		err = tryLock(f, syscall.LOCK_EX)
@@ -145,7 +162,17 @@ func CheckLock(dir string) error {
 	if _, err := ReadOnly(dir); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR, 0)
+	return checkLock(filepath.Join(dir, lockName), os.O_RDWR)
+}
+
+// CheckLockItself is CheckLock for LockItself.
+func CheckLockItself(dir string) error { return checkLock(itself(dir), os.O_RDONLY) }
+
+// itself names a folder as one of its own files.
+func itself(dir string) string { return filepath.Clean(dir) + "/." }
+
+func checkLock(path string, flag int) error {
+	f, err := os.OpenFile(path, flag, 0)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}

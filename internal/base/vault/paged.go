@@ -36,7 +36,7 @@ type Change struct {
 	Erased []SecretName // one copy of each
 }
 
-// ErrNeedsRewrite says that a change cannot be appended, and that nothing was written.
+// ErrNeedsRewrite says that a change cannot be appended, so that Rewrite must save it.
 var ErrNeedsRewrite = errors.New("the vault must be written whole")
 
 // Paged is an unlocked vault to which changes are appended. One goroutine of one process may save it at a time.
@@ -108,17 +108,18 @@ func (p *Paged) sealWhole(whole *Change) ([]byte, error) {
 
 // Sync makes the file that OpenPaged has read durable, and its name too. Call it before the first Append, which syncs
 // no name: whoever put the file there may have been killed first, or may have been cp.
+// It removes the copy that a killed rewrite has left, whose secrets no Append would erase.
 func (p *Paged) Sync() error {
 	if f, err := p.vault.fs.Edit(p.vault.name); err == nil { // otherwise nothing is appended to it either
 		if err := errors.Join(f.Sync(), f.Close()); err != nil {
 			return err
 		}
 	}
-	return p.vault.fs.SyncDir()
+	return disk.RemoveStaleCopy(p.vault.fs, p.vault.name)
 }
 
 // Append saves a change, atomically and durably. Once it has returned nil, no file holds the erased secrets.
-// It gives ErrNeedsRewrite after a crash or a failure, and if somebody else has touched the file.
+// It gives ErrNeedsRewrite after a crash or a failure, and if somebody else has touched the file or has it open.
 func (p *Paged) Append(change *Change) error {
 	mark := p.mark
 	if p.mark = nil; mark == nil {
@@ -141,6 +142,10 @@ func (p *Paged) Append(change *Change) error {
 	pages, err := p.encode(nil, change, left, neighbours)
 	if err == nil {
 		err = writeSynced(f, map[uint32][]byte{end: pages})
+	}
+	// A copy that is under way may end before this change. It then needs the old mark, and the pages that we would wipe.
+	if err == nil && !f.Alone() {
+		return ErrNeedsRewrite
 	}
 	overwrites := map[uint32][]byte{markPage: p.sealMark(p.last)}
 	for _, page := range left {

@@ -29,8 +29,8 @@ import (
 // shares that stay of such a page move to the change's own pages. A reader drops a torn change past the mark, and does
 // without a torn mark if all else is whole. Any other flaw is damage, so a cut copy never reads as an earlier state, nor a
 // mixture of two copies as a third. The file is written whole, under a new id, once it has three times the size that it
-// needs. That also happens after an interrupted save, if somebody else has touched the file, and when a leanXMSS key
-// changes.
+// needs. That also happens after an interrupted save, if somebody else has touched the file or may have it open, and when
+// a leanXMSS key changes.
 
 const (
 	pageSize      = 4096 // no sector is larger, so a torn write harms no other page

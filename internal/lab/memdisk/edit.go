@@ -67,3 +67,5 @@ func written(size int, refusal error) int {
 	short, _ := errors.AsType[ShortWrite](refusal)
 	return min(int(short), size)
 }
+
+func (*handle) Alone() bool { return true }
