@@ -11,7 +11,6 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
-	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -37,7 +36,7 @@ func restartCommand(o *options) *cobra.Command {
 The worker finishes its slot's duties, and near an epoch's edge waits for the next epoch's plans. The keeper then
 starts the file that is now at the path of "splitkey run", with the same flags and password. The keeper proves that
 the disk has every plan, so the operator signs again from the slot after the new worker's start.
-If config.yaml is bad, or the new program cannot run under this keeper, nothing changes.`,
+If config.yaml is bad, the keeper does not answer, or the new program cannot run under it, nothing changes.`,
 		Example: "  sudo install splitkey /usr/local/bin/ && splitkey restart",
 		Args:    cobra.NoArgs,
 	}
@@ -82,7 +81,7 @@ func (o *options) awaitNextWorker(ctx context.Context, last *monitor.Client, pat
 	defer cancel()
 	failure := fmt.Errorf("no new worker has answered in %v. The keeper goes on trying: read the operator's log", patience)
 	for wait.Sleep(ctx, 100*time.Millisecond) {
-		if disk.CheckLock(o.path(operator.RunDir)) == nil {
+		if operator.CheckLock(o.dir) == nil {
 			return monitor.Status{}, errors.New("the operator has stopped: read its log, and start it with `splitkey run`")
 		}
 		client, err := operator.Find(o.dir)

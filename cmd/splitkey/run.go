@@ -25,7 +25,8 @@ Stopping it ends that memory: to upgrade or to restart, use "splitkey restart".
 
 SIGTERM or Ctrl-C stops the operator once the slot's duties are done.
 Near an epoch's edge, it first waits until the next epoch's plans are written.
-That takes four slots at most, and a second signal stops it at once. SIGHUP reloads config.yaml.`
+That takes four slots at most, and a second signal stops it at once. A worker that hangs is killed.
+SIGHUP reloads config.yaml.`
 
 // runResult is printed once the operator has stopped. Its log goes to the standard error, in its log_format.
 type runResult struct {

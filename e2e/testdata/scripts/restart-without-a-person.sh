@@ -26,7 +26,15 @@ show splitkey restart --dir alice && fail "a program that knows no keeper was ac
 ln -sfn v2 current
 cp alice/config.yaml good.yaml && echo 'lisen: 1' >> alice/config.yaml
 show splitkey restart --dir alice && fail "bad settings were accepted"
+taken=$(grep -o '127.0.0.1:[0-9]*' <(grep http good.yaml) | head -1)
+for bad in 'attestation_wait: 20s' 'deadline: 40s' "listen: $taken" "status_listen: $taken" "beacon: http://$taken/no/node"; do
+  sed "/^${bad%%:*}:/,/^[a-z]/{/^${bad%%:*}:/d;/^[ -]/d}" good.yaml > alice/config.yaml && echo "$bad" >> alice/config.yaml
+  splitkey restart --dir alice --wait 5s 2>&1 | grep 'nothing was changed' || fail "'$bad' was accepted"
+done
 cp good.yaml alice/config.yaml
+chmod 644 alice/keys.vault
+show splitkey restart --dir alice --wait 5s && fail "a vault that others can read was accepted"
+chmod 600 alice/keys.vault
 [ "$(worker)" = "$before" ] || fail "a refused restart has ended the worker"
 
 show splitkey restart --dir alice || fail "the restart failed"
@@ -44,7 +52,11 @@ fi
 
 kill -KILL $keeper; wait $keeper 2> /dev/null
 run; next_start "the keeper's death" ""
-kill $keeper $(worker) # as systemd does
+last=$(worker)
+rm -r alice/run && echo "another long password $RANDOM" > next.password && chmod 600 next.password
+splitkey password --dir alice --password-file password --new-password-file next.password 2>&1 | grep lock ||
+  fail "the removal of run/ has unlocked the folder"
+kill $keeper $last # as systemd does
 wait $keeper || fail "an ordinary stop ended with code $?"
 [ $failures = 0 ] || cat alice.log
 finish

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/base/vault"
 )
 
@@ -27,6 +28,9 @@ const (
 	settledAfter  = 10 * time.Second
 	shortestPause = 100 * time.Millisecond
 	longestPause  = 5 * time.Second
+	// A worker that should stop is killed once it has been silent for silentStop, or urgentStop after a second signal.
+	silentStop = 15 * time.Second
+	urgentStop = 4 * time.Second
 	// memoryLimit has the keeper collect garbage, which it never does by the clock: that would be most of its CPU time.
 	memoryLimit = 16 << 20
 )
@@ -228,7 +232,11 @@ func (k *keeper) runWorker(input io.Reader) (code int, served bool, _ error) {
 		_ = os.Remove(pidFile)
 	}()
 	debug.FreeOSMemory()
-	k.passSignals(ours, ended)
+	if !k.passSignals(ours, ended) {
+		k.Log.Error("the worker does not stop, so the keeper kills it")
+		_ = cmd.Process.Kill() // it may just have ended
+		<-ended
+	}
 	if status, known := cmd.ProcessState.Sys().(syscall.WaitStatus); known && status.Signaled() {
 		return 128 + int(status.Signal()), served, nil
 	}
@@ -236,18 +244,31 @@ func (k *keeper) runWorker(input io.Reader) (code int, served bool, _ error) {
 }
 
 // passSignals sends each signal as an order. A terminal and systemd signal both processes, and a worker that got the
-// keeper's as a signal too would take it for a second one.
-func (k *keeper) passSignals(to *line, ended <-chan struct{}) {
+// keeper's as a signal too would take it for a second one. It gives up on a worker that should stop, and hangs.
+func (k *keeper) passSignals(to *line, ended <-chan struct{}) (hasEnded bool) {
+	var review, giveUp <-chan time.Time
 	for {
 		select {
 		case <-ended:
-			return
-		case received := <-k.signals:
-			order := orderReload
-			if received != syscall.SIGHUP {
-				order, k.stopping = orderStop, true
+			return true
+		case <-giveUp:
+			return false
+		case <-review:
+			if monotonic.Now()-k.watch.page.heardUntil() > silentStop {
+				return false
 			}
-			to.send(message{Kind: order})
+			review = time.After(Tick)
+		case received := <-k.signals:
+			order := orderStop
+			switch {
+			case received == syscall.SIGHUP:
+				order = orderReload
+			case !k.stopping:
+				k.stopping, review = true, time.After(silentStop)
+			case giveUp == nil:
+				giveUp = time.After(urgentStop)
+			}
+			go to.send(message{Kind: order}) // the line of a hung worker fills up in the end
 		}
 	}
 }

@@ -30,6 +30,8 @@ func TestMain(m *testing.M) {
 	switch dir := os.Getenv(dirVariable); {
 	case dir == "":
 		m.Run()
+	case len(os.Args) > 1:
+		fmt.Println("speaks: keeper", keeper.Protocol)
 	case keeper.IsWorker():
 		work(dir)
 	default:
@@ -72,6 +74,8 @@ func work(dir string) {
 		case "password":
 			password, _ := w.Password(ctx, filepath.Base(dir))
 			fmt.Println(string(password.Plaintext()))
+		case "check":
+			fmt.Println(w.CheckSuccessor(ctx))
 		case "signal":
 			select {
 			case <-w.Stops:

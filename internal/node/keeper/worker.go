@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -123,8 +124,16 @@ func (w *Worker) Serving() { w.line.send(message{Kind: tellServing}) }
 
 var speaksOurProtocol = regexp.MustCompile(`(?m)^speaks: .*\bkeeper ` + Protocol + `\b`)
 
-// CheckSuccessor fails unless the program file that the keeper would now start can be its worker.
+// keeperPatience is how long a restart waits for the keeper's answer.
+const keeperPatience = 2 * time.Second
+
+// CheckSuccessor fails unless the keeper answers, and the program file that it would now start can be its worker.
 func (w *Worker) CheckSuccessor(ctx context.Context) error {
+	asking, cancel := context.WithTimeout(ctx, keeperPatience)
+	defer cancel()
+	if _, err := w.ask(asking, message{Kind: askLook}); err != nil {
+		return fmt.Errorf("the keeper does not answer, and would start no worker: if it is paused, run `kill -CONT %d`", os.Getppid())
+	}
 	cmd := exec.CommandContext(ctx, w.program, "version")
 	cmd.Stdin = strings.NewReader("") // a container may lack /dev/null
 	output, err := cmd.CombinedOutput()

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -59,7 +60,27 @@ func OpenShareDB(dir string, password vault.Password) (*sharedb.DB, error) {
 }
 
 // Lock claims an operator's folder, so that no operator runs from it until the result is closed.
-func Lock(dir string) (io.Closer, error) { return disk.Lock(filepath.Join(dir, RunDir)) }
+// A keeper holds the lock in RunDir. Anybody may remove that, so its worker locks the folder itself.
+func Lock(dir string) (io.Closer, error) {
+	keepers, err := disk.Lock(filepath.Join(dir, RunDir))
+	if err != nil {
+		return nil, err
+	}
+	workers, err := disk.LockItself(dir)
+	if err != nil {
+		return nil, errors.Join(err, keepers.Close())
+	}
+	return locks{keepers, workers}, nil
+}
+
+type locks struct{ keepers, workers io.Closer }
+
+func (l locks) Close() error { return errors.Join(l.workers.Close(), l.keepers.Close()) }
+
+// CheckLock returns the error that Lock would, and makes nothing.
+func CheckLock(dir string) error {
+	return cmp.Or(disk.CheckLockItself(dir), disk.CheckLock(filepath.Join(dir, RunDir)))
+}
 
 // openShareDB unlocks the share database, and checks that the operator record belongs to it.
 // The record was read first, so that the beacon node could be asked while the vault opens.
@@ -71,6 +92,10 @@ func (o *operator) openShareDB(password vault.Password) (err error) {
 	if o.shareDB, err = OpenShareDB(o.dir, password); err != nil {
 		return err
 	}
+	return o.checkOwnRecord()
+}
+
+func (o *operator) checkOwnRecord() error {
 	if own := o.shareDB.Contents().Record; own.Member() != o.record.Member() || own.Network != o.record.Network {
 		return fmt.Errorf("%s is not the record of the operator in %s, whose name is %s: put its own record back",
 			RecordFile, sharedb.File, own.Name)

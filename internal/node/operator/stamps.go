@@ -2,10 +2,7 @@ package operator
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
-	"path/filepath"
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/tpm"
@@ -48,37 +45,6 @@ func (l leaving) Close() error {
 		l.log.Warn("the TPM has no stamp of this stop, so it will not prove the next start", "error", err)
 	}
 	return nil
-}
-
-// RestartLine is what a worker logs as it begins a restart.
-const RestartLine = "a restart was asked for"
-
-// Restart implements monitor.Operator. It begins an ordinary stop, after which Run returns keeper.ErrRestart.
-func (o *operator) Restart(ctx context.Context) error {
-	if err := o.checkRestart(ctx); err != nil {
-		return fmt.Errorf("nothing was changed: %w", err)
-	}
-	if !o.restarting.Swap(true) {
-		o.log.Info(RestartLine)
-		o.platform.Post(func() { o.driver.Stop(o.platform.stop) })
-	}
-	return nil
-}
-
-// checkRestart returns why the next worker would not start.
-func (o *operator) checkRestart(ctx context.Context) error {
-	if o.controls.Parent == nil {
-		return errors.New("this operator runs with no keeper")
-	}
-	config, err := LoadConfig(filepath.Join(o.dir, ConfigFile), o.controls.Overrides...)
-	if err != nil {
-		return err
-	}
-	next := &operator{dir: o.dir, config: config, seams: o.seams, log: o.log}
-	if err := next.readSettings(); err != nil {
-		return err
-	}
-	return o.controls.Parent.CheckSuccessor(ctx)
 }
 
 // twinJudge returns a driver.Folder.RunsTwice. It takes the committees from the vault, since the engine may not run yet.
