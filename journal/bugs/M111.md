@@ -1,11 +1,17 @@
 # M111: a spare's false "live" can refuse an imported key while the first node is healthy
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). **Found by** a tester who attacked the beacon client, with real processes.
+**Status.** Fixed.
 
-**How it showed.** The first node had no block yet of the epoch after the check, and the spare said that the key was live. Both keys of the run stayed refused. Breaks P26. It is the cost that [S11](S11.md) records.
+Case: known-M111-fallback-refuses-import
 
-**Cause.** Until the first node has a later block, its "not live" proves nothing, so the spare is asked. "Live" counts from any node.
+**Found by.** A tester who attacked the beacon client, with real processes.
 
-**Why it stays.** A spare that lies gives the same answers as one that has seen a real vote which the first node missed. A member that ignored it would sign beside that other client, where today it does not. So any fix makes something slashable.
+**How it showed.** The first node had no block yet of the epoch after the check, and the spare said that the key was live. Both keys of the run stayed refused. It is the cost that [S11](S11.md) records.
 
-**Tests.** `TestASpareCannotCallAKeyLiveWhileTheFirstNodeIsHealthy` (`internal/eth/beacon`) is marked as expected to fail.
+**Cause.** Until the first node has a later block, its "not live" proves nothing, so the spare is asked. "Live" counted from any node.
+
+**Fix.** A key that only a spare calls live gets no verdict either way, until the first node has a later block. The spare is believed once the first node is four slots behind it. We had argued that any fix makes something slashable, and had left out waiting: the check now ends as it does when no slot is empty, where no spare is asked.
+
+**Cost.** A vote that only a spare has seen no longer stops the key by the chance of an empty slot.
+
+**Test.** `TestASpareCannotCallAKeyLiveWhileTheFirstNodeIsHealthy` and `TestAKeyThatOnlyASpareCallsLiveIsNeverQuietByItsWord`.

@@ -27,12 +27,17 @@ var ErrNoLiveness = errors.New("the node refuses liveness requests, " +
 //
 // A node that has lost its peers may still call itself in sync, and sees nobody at work. So "not live" counts only
 // from a node whose head is in a later epoch. If there is no such node, the answer has only the live validators.
+// It leaves out one that only a spare calls live, until the first node has such a head or has fallen behind.
 func (c *Client) Liveness(
 	ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex,
 ) (map[duty.ValidatorIndex]bool, error) {
 	var mu sync.Mutex
-	seen := map[duty.ValidatorIndex]bool{} // as live, by the nodes whose heads are too old
-	live, err := askPatiently(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
+	var answers []*livenessAnswer // in the order in which the nodes were asked
+	conclusive, err := askPatiently(ctx, c, func(ctx context.Context, n *node) (map[duty.ValidatorIndex]bool, error) {
+		answer := new(livenessAnswer)
+		mu.Lock()
+		answers = append(answers, answer)
+		mu.Unlock()
 		if err := n.checkSync(ctx); err != nil {
 			return nil, err
 		}
@@ -43,24 +48,49 @@ func (c *Client) Liveness(
 				return nil, err
 			}
 		}
-		if chain := c.chain.Load(); chain != nil && chain.EpochOf(head) > epoch {
-			return live, nil
-		}
-		maps.DeleteFunc(live, func(_ duty.ValidatorIndex, isLive bool) bool { return !isLive })
 		mu.Lock()
 		defer mu.Unlock()
-		maps.Copy(seen, live)
-		return nil, errNoLaterBlock
+		*answer = livenessAnswer{head, live}
+		if chain := c.chain.Load(); chain == nil || chain.EpochOf(head) <= epoch {
+			return nil, errNoLaterBlock
+		}
+		return live, nil
 	})
 	if err != nil && !errors.Is(err, errNoLaterBlock) {
 		return nil, err
 	}
-	answer := make(map[duty.ValidatorIndex]bool, len(indices))
-	maps.Copy(answer, live)
 	mu.Lock()
 	defer mu.Unlock()
-	maps.Copy(answer, seen)
-	return answer, nil
+	return joinLiveness(conclusive, answers), nil
+}
+
+// livenessAnswer is what one node has said. It is zero if the node has not answered.
+type livenessAnswer struct {
+	head duty.Slot
+	live map[duty.ValidatorIndex]bool
+}
+
+// stuckSlots is how far a node's head lies behind a spare's when we stop waiting for its word on liveness.
+const stuckSlots = 4
+
+func joinLiveness(conclusive map[duty.ValidatorIndex]bool, answers []*livenessAnswer) map[duty.ValidatorIndex]bool {
+	joined := make(map[duty.ValidatorIndex]bool, len(conclusive))
+	maps.Copy(joined, conclusive)
+	var first *livenessAnswer
+	for _, answer := range answers {
+		if first == nil || first.live == nil {
+			first = answer
+		}
+		isBelieved := answer == first || answer.head >= first.head+stuckSlots
+		for index, isLive := range answer.live {
+			if isLive && (isBelieved || first.live[index]) {
+				joined[index] = true
+			} else if isLive {
+				delete(joined, index)
+			}
+		}
+	}
+	return joined
 }
 
 var errNoLaterBlock = errors.New("the node has no block after that epoch")

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 var tekusRefusal = &refusal{http.StatusBadRequest, []byte("Validator liveness tracking is not enabled on this beacon node, cannot service request")}
@@ -106,7 +105,6 @@ func (q quietNode) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestASpareCannotCallAKeyLiveWhileTheFirstNodeIsHealthy(t *testing.T) {
-	known.Bug(t, "M111", `the fallback's word has made the key live`)
 	several(t, 2, func(r *rig) {
 		r.client.nodes()[0].http.Transport = quietNode{r.nodes[0]}
 		next := uint64(ok(r.client.Chain(r.t.Context())).FirstSlot(1))
@@ -114,6 +112,24 @@ func TestASpareCannotCallAKeyLiveWhileTheFirstNodeIsHealthy(t *testing.T) {
 		r.at(float64(next)+0.5, func() {})
 		if ok(r.client.Liveness(r.t.Context(), 0, []duty.ValidatorIndex{1}))[1] {
 			t.Error("the fallback's word has made the key live")
+		}
+	})
+}
+
+func TestAKeyThatOnlyASpareCallsLiveIsNeverQuietByItsWord(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		r.client.nodes()[0].http.Transport = quietNode{r.nodes[0]}
+		next := uint64(ok(r.client.Chain(r.t.Context())).FirstSlot(1))
+		r.nodes[0].empty = map[uint64]bool{}
+		for lacking := range uint64(stuckSlots) {
+			r.nodes[0].empty[next+lacking] = true
+		}
+		for lacking := range uint64(stuckSlots) {
+			r.at(float64(next+lacking)+0.5, func() {})
+			isLive, told := ok(r.client.Liveness(r.t.Context(), 0, []duty.ValidatorIndex{1}))[1]
+			if isStuck := lacking+1 == stuckSlots; isLive != isStuck || told != isStuck {
+				t.Errorf("the first node lacks %d blocks: live %v, told %v", lacking+1, isLive, told)
+			}
 		}
 	})
 }

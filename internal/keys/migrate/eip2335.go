@@ -30,6 +30,9 @@ import (
 // mostWork is 8 times the usual cost of scrypt, which makes 2 GiB, and 64 times that of PBKDF2.
 const mostWork = 1 << 24
 
+// mostBlocks bounds scrypt's r * p. Beside its table, scrypt takes 128 * r * (p + 2) bytes, and so 24 MiB at most.
+const mostBlocks = 1 << 16
+
 type digits []byte
 
 func (d *digits) UnmarshalText(text []byte) (err error) {
@@ -83,7 +86,7 @@ func parseKeystore(data []byte) (f keystoreFile, err error) {
 		len(checksum.Message) != sha256.Size || len(encrypted.Message) < tbls.SecretKeySize:
 		return f, errors.New("it is damaged: a field has the wrong length")
 	case kdf.Function == "pbkdf2" && !within(float64(p.C)),
-		kdf.Function == "scrypt" && (min(p.N, p.R, p.P) < 1 || !within(float64(p.N)*float64(p.R)*float64(p.P))):
+		kdf.Function == "scrypt" && (min(p.N, p.R, p.P) < 1 || !within(float64(p.N)*float64(p.R)*float64(p.P)) || p.R*p.P > mostBlocks):
 		return f, errors.New("it is damaged, or its password takes more work to try than we will do")
 	}
 	return f, nil

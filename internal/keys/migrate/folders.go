@@ -114,10 +114,11 @@ func keystoresAt(path string, listed map[string]definition) (keystores []Keystor
 }
 
 // isOtherJSON reports whether a file is sound and no keystore, as deposit data is. A broken file may have been one.
+// Lighthouse's validator_key_cache.json is encrypted like a keystore, and lists the uuids of those that it repeats.
 func isOtherJSON(contents []byte) bool {
-	var f struct{ Crypto json.RawMessage }
+	var f struct{ Crypto, UUIDs json.RawMessage }
 	_ = json.Unmarshal(contents, &f) // a list has no such field
-	return json.Valid(contents) && f.Crypto == nil
+	return json.Valid(contents) && (f.Crypto == nil || f.UUIDs != nil)
 }
 
 // definitionsFile is Lighthouse's list of its validators.

@@ -19,6 +19,9 @@ import (
 // never comes down.
 const mostLead = 2000
 
+// ErrTooSoon says that an import cannot sign as early as its owner has asked.
+var ErrTooSoon = fmt.Errorf("the import must become final, and the doppelganger check takes %d epochs", sharedb.DoppelgangerEpochs)
+
 // Present is the chain's present slot by our clock, and the epoch that the beacon node reports as justified.
 type Present struct {
 	*duty.Chain
@@ -52,8 +55,7 @@ func ImportHistory(now Present, given duty.Watermark, first, wait duty.Epoch) (h
 	end := max(now.Epoch()+poolstate.Lead-2, given.Target, now.EpochOf(given.Slot))
 	if asked = given; first != 0 {
 		if earliest := max(end, now.Epoch()+wait+poolstate.Lead-2) + check; first < earliest {
-			return history, asked, fmt.Errorf("its first epoch can be %d at the earliest: the import must become final, "+
-				"and the doppelganger check takes %d epochs", earliest, sharedb.DoppelgangerEpochs)
+			return history, asked, fmt.Errorf("its first epoch can be %d at the earliest: %w", earliest, ErrTooSoon)
 		}
 		end = first - check
 		asked = given.Max(duty.Watermark{Target: end})
@@ -99,8 +101,9 @@ func (p Pool) Imports(keys []Importing, size int, options ValidatorOptions, left
 	return mandate.Order{Import: &mandate.Import{Own: options.OwnPolicy, Moves: append(first, second...)}}, nil
 }
 
-// needsNewImport reports whether a key cannot sign without one: a member has seen it run elsewhere, or too few shares are
-// left to deal. Silent members may only be cut off from us, so they count as lost only if the owner leaves them out.
+// needsNewImport reports whether a key cannot sign without one: a member has seen it run elsewhere and too few others
+// have passed it, or too few shares are left to deal.
+// Silent members may only be cut off from us, so they count as lost only if the owner leaves them out.
 func (p Pool) needsNewImport(v *validator, leftOut []cluster.OperatorID) bool {
 	k := p.Keys[v.ValidatorID]
 	if k == nil || k.NextGeneration() != v.NextGeneration() {
@@ -112,7 +115,7 @@ func (p Pool) needsNewImport(v *validator, leftOut []cluster.OperatorID) bool {
 			lost++
 		}
 	}
-	return k.SawDoppelganger() || lost > cluster.Tolerated(len(v.Members())) && len(k.Dealers()) == 0
+	return k.SawDoppelganger() && !k.HasPassedCheck() || lost > cluster.Tolerated(len(v.Members())) && len(k.Dealers()) == 0
 }
 
 // Stop returns the stop that the log lacks for a key, or none. A stop cannot be undone, and the members that hand over

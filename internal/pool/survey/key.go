@@ -190,6 +190,17 @@ func (k *Key) SawDoppelganger() bool {
 	})
 }
 
+// HasPassedCheck reports whether enough members to sign say that their newest shares are past any doppelganger check.
+func (k *Key) HasPassedCheck() bool {
+	sharing, passed := k.sharingOf(k.Newest()), 0
+	for _, id := range k.Members() {
+		if h := k.Holdings[id]; h != nil && slices.Contains(h.Shares, sharing) && !h.DoppelgangerChecking && !h.DoppelgangerDetected {
+			passed++
+		}
+	}
+	return passed >= Threshold(k.Members())
+}
+
 // SeesWithdrawal reports whether over f members say that the validator is paid out, and at most f deny it.
 // Silent members count neither way, so that a validator can be freed after most members have gone.
 func (k *Key) SeesWithdrawal() bool {

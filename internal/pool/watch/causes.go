@@ -135,7 +135,8 @@ var (
 	doppelganger = define(kind{
 		cause: "doppelganger", severity: Warning, effect: blocking, title: "Keys are live elsewhere",
 		text: "FOUND A DOPPELGANGER: THE KEY IS LIVE ELSEWHERE, so it refuses to sign",
-		fix:  "Stop the other client, and then import the keys again.",
+		fix: "Stop the other client, and then import the keys again, with its history. " +
+			"If no other client runs and the keys sign all the same, these members are wrong: replace them.",
 	})
 	checkBlocked = define(kind{
 		cause: "doppelganger_check_blocked", severity: Warning, effect: blocking,
