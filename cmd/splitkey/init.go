@@ -69,7 +69,6 @@ The same command again changes nothing.`,
 }
 
 // madeAlready returns the folder's operator if the command line asks for just that, with its password. Otherwise it returns nil.
-// It writes the operator record, if the first init was killed before that.
 func (o *options) madeAlready(cmd *cobra.Command, asked manifest.OperatorRecord) (*manifest.OperatorRecord, error) {
 	config, unfit := firstConfig(cmd, asked.Address)
 	if isCandidate := unfit == nil && o.has(sharedb.File) && config.IsSavedIn(o.path(operator.ConfigFile)); !isCandidate {
@@ -85,10 +84,23 @@ func (o *options) madeAlready(cmd *cobra.Command, asked manifest.OperatorRecord)
 		wantsTPM(cmd) != (made.TPMIndex != 0) {
 		return nil, nil
 	}
+	return &made, o.finishRecord(cmd)
+}
+
+// finishRecord writes the operator record, if the command that made the vault was killed before that.
+func (o *options) finishRecord(cmd *cobra.Command) error {
 	if err := operator.CheckRecordName(o.dir); err != nil || o.has(operator.RecordFile) {
-		return &made, err
+		return err
 	}
-	return &made, manifest.Save(o.path(operator.RecordFile), made)
+	config, err := o.config(cmd)
+	if err != nil {
+		return err
+	}
+	db, err := o.openShareDB(config)
+	if err != nil {
+		return err
+	}
+	return manifest.Save(o.path(operator.RecordFile), operator.LatestRecord(o.dir, db.Contents()))
 }
 
 // newOperatorFlags are for a command that makes an operator.

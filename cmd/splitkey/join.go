@@ -1,12 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -150,11 +153,14 @@ func (o *options) operatorFor(
 	cmd *cobra.Command, terms invitation.Terms, wanted manifest.OperatorRecord,
 ) (manifest.OperatorRecord, error) {
 	if o.has(sharedb.File) {
+		if err := o.finishRecord(cmd); err != nil {
+			return wanted, err
+		}
 		record, err := o.operatorsRecord()
 		if err != nil {
 			return record, err
 		}
-		return record, checkAsWanted(cmd, record, wanted)
+		return record, cmp.Or(checkAsWanted(cmd, record, wanted), o.checkSettingsSaved(cmd))
 	}
 	if wanted.Name == "" {
 		host, _ := os.Hostname() // with no name, the record's check says what is wrong
@@ -188,9 +194,34 @@ func checkAsWanted(cmd *cobra.Command, record, wanted manifest.OperatorRecord) e
 		return errors.New("this folder's operator was made with no TPM, and that never changes: " +
 			"leave --tpm out, or make a new operator with another --dir")
 	}
+	if changed("id") && wanted.ID != record.ID {
+		return fmt.Errorf("this folder's operator has the number %d, and that never changes: "+
+			"leave --id out, or make a new operator with another --dir", record.ID)
+	}
+	if changed("label") && !maps.Equal(wanted.Labels, record.Labels) ||
+		changed("other-address") && !slices.Equal(wanted.MoreAddresses, record.MoreAddresses) {
+		return fmt.Errorf("this folder's operator has the labels %v and the other addresses %v: "+
+			"change them with `splitkey record`, and then join", record.Labels, record.MoreAddresses)
+	}
 	if changed("address") && wanted.Address != record.Address || changed("capacity") && wanted.Capacity != record.Capacity {
 		return fmt.Errorf("this folder's operator has the address %s and the capacity %d: "+
 			"change them with `splitkey record`, and then join", record.Address, record.Capacity)
+	}
+	return nil
+}
+
+// checkSettingsSaved fails if a flag gives another setting than the folder has. It would be gone at the next start.
+func (o *options) checkSettingsSaved(cmd *cobra.Command) error {
+	given, err := o.config(cmd)
+	if err != nil {
+		return err
+	}
+	for i, override := range overrides(cmd) {
+		without, err := operator.LoadConfig(o.path(operator.ConfigFile), slices.Delete(overrides(cmd), i, i+1)...)
+		if cmd.Flags().Changed(flagName(override.Key)) && (err != nil || !reflect.DeepEqual(without, given)) {
+			return fmt.Errorf("this folder's operator exists, and has another %s: change it in %s, or leave %s out",
+				override.Key, o.path(operator.ConfigFile), override.Source)
+		}
 	}
 	return nil
 }

@@ -225,6 +225,17 @@ func TestThePodsMakeRestartChangeAndRestoreAnOperatorAndServeAPool(t *testing.T)
 		t.Errorf("the restored operator is another, or serves no pool: %v\n%s", err, record)
 	}
 
+	retried := t.TempDir()
+	h.run(filepath.Join(h.bin, "splitkey"), "backup", retried+"/data/upload",
+		"--dir", root+"/data/operator", "--password-file", root+"/private/password")
+	h.write(retried+"/data/restore.vault", "cut short", 0o600)
+	waiting, _ := h.startPod(retried, render(t, append(values[:6:6], "--set", "operator.restore=true")...), operatorPrefix)
+	h.await(waiting, "a second wait", func() bool { return strings.Count(waiting.said(), "Waiting for a backup") > 1 })
+	h.run("mv", retried+"/data/upload", retried+"/data/restore.vault")
+	h.await(waiting, "a start from the second upload", func() bool { return strings.Contains(waiting.said(), `"msg":"started in slot`) })
+	waiting.Terminate()
+	<-waiting.Exited()
+
 	objects := render(t, "--set", "operator.enabled=false,pool.enabled=true,pool.tokenSecret=token,pool.beacon={"+node+"}",
 		"--set-file", "pool.definition="+definition)
 	page, main := h.startPod(t.TempDir(), objects, "alice-pool")

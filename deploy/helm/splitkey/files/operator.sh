@@ -12,10 +12,13 @@ trap 'exit 143' TERM
 
 if [ ! -e "$SPLITKEY_DIR/keys.vault" ]; then
   if [ "$RESTORE" = true ]; then
-    echo "Waiting for a backup at /data/restore.vault"
-    until [ -e /data/restore.vault ]; do /tools/busybox sleep 1; done
-    /tools/busybox chmod 600 /data/restore.vault
-    /splitkey restore /data/restore.vault --beacon "$FIRST_BEACON"
+    until [ -e "$SPLITKEY_DIR/keys.vault" ]; do
+      echo "Waiting for a backup at /data/restore.vault"
+      until [ -e /data/restore.vault ]; do /tools/busybox sleep 1; done
+      /tools/busybox chmod 600 /data/restore.vault
+      # The pod must go on running, or nobody could upload another.
+      /splitkey restore /data/restore.vault --beacon "$FIRST_BEACON" || /tools/busybox sleep 5
+    done
   else
     /tools/busybox rm -f "$SPLITKEY_DIR/config.yaml" # of an attempt with other values
     /splitkey init --name "$NAME" --beacon "$FIRST_BEACON" "$@"
