@@ -32,8 +32,9 @@ type DB struct {
 	// updating is a lock. A handover holds it while it waits on timers, and virtual time stands still for a sync.Mutex.
 	updating    chan struct{}
 	file        *vault.Paged
-	interrupted bool // the last save before Open did not end, or its file could not be synced
-	unsynced    bool // what Open has read may be in the kernel's cache alone
+	interrupted bool        // the last save before Open did not end, or its file could not be synced
+	unsynced    bool        // what Open has read may be in the kernel's cache alone
+	failed      atomic.Bool // the last save that Update tried
 
 	fingerprint derived[manifest.Digest]
 	count       derived[Count]
@@ -146,11 +147,26 @@ func (db *DB) Update(change func(*Contents) bool) error {
 	if err := c.checkUsable(); err != nil {
 		return err
 	}
-	if err := db.saveNext(c); err != nil {
+	err := db.saveNext(c)
+	if db.failed.Store(err != nil); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}
 	db.contents.Store(c)
 	wait.Signal(db.changed)
+	return nil
+}
+
+// CheckSaves fails if the last save has, and the vault still cannot be written.
+func (db *DB) CheckSaves() error {
+	if !db.failed.Load() {
+		return nil
+	}
+	db.updating <- struct{}{}
+	defer func() { <-db.updating }()
+	if err := save(db.file.Rewrite, db.Contents().whole()); err != nil {
+		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
+	}
+	db.failed.Store(false)
 	return nil
 }
 

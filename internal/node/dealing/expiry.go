@@ -84,7 +84,7 @@ func (d *Dealer) dropExpired(ctx context.Context, pool manifest.Digest) error {
 		return true
 	})
 	if err == nil {
-		d.Log.Info("dropped the pending shares whose switches have expired unused", "count", len(unused))
+		d.Log.Info("dropped the pending shares whose switches have expired unused; destroy older backups of keys.vault", "count", len(unused))
 	}
 	return err
 }

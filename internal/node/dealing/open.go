@@ -37,6 +37,7 @@ func (s *Sessions) Open(log poolstate.Tips, openings []keyapi.Opening) ([]keyapi
 
 	c := d.ShareDB.Contents()
 	seats := newSeatCounter(c)
+	unsaved := d.ShareDB.CheckSaves() // or the others would each store a share that is of no use
 	judge := d.NewJudge()
 	answers := make([]keyapi.Joining, len(openings))
 	secrets := make([]*tbls.SecretKey, len(openings))
@@ -44,7 +45,7 @@ func (s *Sessions) Open(log poolstate.Tips, openings []keyapi.Opening) ([]keyapi
 	for i := range openings {
 		o := &openings[i]
 		if refusals[i] == nil && o.Members.Has(d.self.ID) {
-			refusals[i] = seats.reserve(sharedb.ValidatorID{Pool: o.Pool, Number: o.ValidatorID})
+			refusals[i] = cmp.Or(unsaved, seats.reserve(sharedb.ValidatorID{Pool: o.Pool, Number: o.ValidatorID}))
 		}
 		if refusals[i] != nil {
 			continue

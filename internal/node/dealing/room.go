@@ -17,19 +17,25 @@ type room struct {
 	dealtBy  map[tbls.PublicKey][]manifest.Digest // the pools of each key's pending shares
 }
 
-// mostAttempts is how many pending shares of one validator one hot key can make us keep. Until it expires, any of them
-// may get its switch, so none makes way for another. A thief's do not count against the next hot key.
+// mostAttempts is how many pending shares of one validator, for one list of members, one hot key can make us keep. Until
+// it expires, any of them may get its switch, so none makes way for another. A thief's do not count against the next hot
+// key, and those that a faulty member has spoiled do not count against its replacement.
 const mostAttempts = 8
 
 type attempt struct {
 	validatorID sharedb.ValidatorID
 	hotKey      manifest.Key
+	members     string
+}
+
+func attemptOf(p *sharedb.PendingShare) attempt {
+	return attempt{sharedb.IDOf(&p.Sharing), p.HotKey, fmt.Sprint(p.Members.IDs())}
 }
 
 func roomIn(c *sharedb.Contents, pool manifest.Digest) *room {
 	r := &room{newSeatCounter(c), oldSharesOf(c, pool), map[attempt]int{}, map[tbls.PublicKey][]manifest.Digest{}}
 	for _, p := range c.Pending {
-		r.attempts[attempt{sharedb.IDOf(&p.Sharing), p.HotKey}]++
+		r.attempts[attemptOf(&p)]++
 		r.dealtBy[p.PublicKey] = append(r.dealtBy[p.PublicKey], p.Pool)
 	}
 	return r
@@ -43,7 +49,7 @@ func (r *room) reserve(p *sharedb.PendingShare) error {
 				"or wait until that share has expired; or discard this import and name other members")
 		}
 	}
-	name := attempt{sharedb.IDOf(&p.Sharing), p.HotKey}
+	name := attemptOf(p)
 	if r.attempts[name] >= mostAttempts {
 		return fmt.Errorf("we keep %d shares of it whose switches have yet to expire: wait for that, "+
 			"or name a new hot key with `splitkey pool hot-key`", mostAttempts)

@@ -194,7 +194,7 @@ var (
 	silent = define(kind{
 		cause: "silent", severity: Warning, effect: doubtful, title: "Operators do not answer us",
 		text: "does not answer",
-		fix:  "Check this machine's network, and then call the owners.",
+		fix:  "Check this machine's network, and then call the owners. If all have moved, give one present record to `splitkey pool add`.",
 	})
 	absent = define(kind{
 		cause: "absent", severity: Warning, effect: doubtful,
@@ -270,6 +270,12 @@ var (
 		text: "has not confirmed that its old share is erased",
 		fix: "Wait a few epochs. A threshold of old shares is still the key, " +
 			"so exit the validator if too many survive.",
+	})
+	unusedShares = define(kind{
+		cause: "unused_shares", severity: Note, title: "Shares of a change that has not taken effect still exist",
+		text: "holds shares that no switch has put in force",
+		fix: "Unless a command is dealing now, they are left from one that failed, and are dropped within 20 epochs. " +
+			"A threshold of them is the key, so ask those operators to destroy the backups that they have made meanwhile.",
 	})
 	switching = define(kind{
 		cause: "switching", severity: Note, title: "Validators are about to get new shares",

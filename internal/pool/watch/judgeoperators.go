@@ -58,6 +58,9 @@ func (j *judge) noteProblems(id cluster.OperatorID, c *keyapi.Condition) {
 			texts[k] = ""
 		}
 	}
+	if c.UnusedShares > 0 {
+		texts[unusedShares] = ""
+	}
 	if c.UnknownForkAt != 0 && !slices.Contains(c.Halts, string(atUnknownFork.cause)) {
 		date := time.Unix(int64(c.UnknownForkAt), 0).UTC().Format(time.DateTime)
 		texts[forkAhead] = "runs a release that does not sign for the fork of " + date + " UTC"

@@ -200,5 +200,5 @@ func (r *Report) has(k *kind) bool {
 func (r *Report) MembersInOrder() bool {
 	lacksMember := func(v Validator) bool { return v.Signing != Ended && v.Ready < len(v.Members) }
 	return len(r.Validators) > 0 && !slices.ContainsFunc(r.Validators, lacksMember) &&
-		!slices.ContainsFunc([]*kind{willStop, retired, unfinished, unerased}, r.has)
+		!slices.ContainsFunc([]*kind{willStop, retired, unfinished, unerased, unusedShares}, r.has)
 }
