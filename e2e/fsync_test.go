@@ -19,7 +19,7 @@ var traced = regexp.MustCompile(`^(\d+) +([\d.]+) (?:<\.\.\. (\w+) resumed>|(\w+
 // TestFsyncCompletesBeforeThePartialIsWritten traces the system calls of a real `splitkey run`.
 //
 // Links are encrypted, so partials are known by their size: a slot's 16 make a frame of over 3,000
-// bytes, and nothing else that goes to a peer comes near half of that. Two members collect, so the
+// bytes, and nothing else on an open link comes near half of that. Two members collect, so the
 // operator sends its partials to another in every slot. Each fsync is held up for 200 ms,
 // so that a partial which did not wait for it would be sure to overtake it.
 //
@@ -68,6 +68,8 @@ func TestFsyncCompletesBeforeThePartialIsWritten(t *testing.T) {
 			if syncing[thread] = strings.Contains(rest, "unfinished"); strings.Contains(rest, "= 0") {
 				syncedIn = wroteIn
 			}
+		case slot < int64(cluster.FirstSlot): // no duty is due yet, and each new link opens with some 7 KB
+			continue
 		case strings.HasPrefix(file, "socket:") && strings.Contains(rest, `"\27\3\3`) && writeSize(rest) > 1600,
 			strings.Contains(rest, fmt.Sprintf("iov_len=%d}", sockets.MaxDatagram)) && call+resumed == "sendmmsg":
 			slotsWithPartials[slot] = true

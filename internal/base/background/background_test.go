@@ -181,6 +181,7 @@ func feed(frames []byte) error {
 
 func FuzzFrames(f *testing.F) {
 	f.Add(append(appendHeader(appendHeader(nil, receiptFrame, 0), 1, 2), 7, 7))
+	f.Add([]byte("0\x00\x00\xee0"))
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		allocation.Check(t, frames, func() { _ = feed(frames) })
 	})

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -112,25 +111,26 @@ func (c *Conn) fail(err error) {
 
 // readFrames never waits for a stream's reader, so that no stream holds up another.
 func (c *Conn) readFrames() error {
-	in, frame := bufio.NewReader(c.raw), make([]byte, headerSize)
+	in, header := bufio.NewReader(c.raw), make([]byte, headerSize)
+	var payload bytes.Buffer // grows only as the bytes come
 	for {
 		if err := c.raw.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
 			return err
 		}
-		if _, err := io.ReadFull(in, frame[:headerSize]); err != nil {
+		if _, err := io.ReadFull(in, header); err != nil {
 			return err
 		}
-		kind, count := frame[0], int(binary.BigEndian.Uint32(frame[1:headerSize]))
+		kind, count := header[0], int(binary.BigEndian.Uint32(header[1:]))
 		if kind < creditFrame {
 			if count > longestFrame {
 				return errBroken
 			}
-			frame = slices.Grow(frame, count)
-			if _, err := io.ReadFull(in, frame[:count]); err != nil {
+			payload.Reset()
+			if _, err := io.CopyN(&payload, in, int64(count)); err != nil {
 				return err
 			}
 		}
-		if !c.take(kind, count, frame) {
+		if !c.take(kind, count, payload.Bytes()) {
 			return errBroken
 		}
 	}

@@ -129,12 +129,18 @@ func TestUnderIzarAnEpochIsBookedThoughTheLastValidatorSitsItOut(t *testing.T) {
 	})
 }
 
-// editCall changes the result of an execution node's method.
-func editCall(method string, edit func(result any)) virtual.Middleware {
+// showStrangerInPayments puts a stranger's address into some fields of each block's last receipt.
+func showStrangerInPayments(fields ...string) virtual.Middleware {
+	edit := virtual.Edit("", func(answer virtual.Object) {
+		receipts := answer["result"].([]any)
+		for _, field := range fields {
+			receipts[len(receipts)-1].(virtual.Object)[field] = "0x6666666666666666666666666666666666666666"
+		}
+	})
 	return virtual.On("", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 		call := must(io.ReadAll(r.Body))
-		if r.Body = io.NopCloser(bytes.NewReader(call)); bytes.Contains(call, []byte(method)) {
-			next = virtual.Edit("", func(answer virtual.Object) { edit(answer["result"]) })(next)
+		if r.Body = io.NopCloser(bytes.NewReader(call)); bytes.Contains(call, []byte("eth_getBlockReceipts")) {
+			next = edit(next)
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -150,14 +156,8 @@ func TestABlockThatShowsNoPaymentToItsFeeRecipientIsNamedAndWorthNothing(t *test
 		if want[accounts.BuilderValue] == 0 {
 			n.T.Fatal("no builder has paid")
 		}
-		const stranger = "0x6666666666666666666666666666666666666666"
 		for name, fields := range map[string][]string{"to a stranger": {"to"}, "through a contract": {"from", "to"}} {
-			remove := n.Pool.Node.Use(editCall("eth_getBlockReceipts", func(result any) {
-				receipts := result.([]any)
-				for _, field := range fields {
-					receipts[len(receipts)-1].(virtual.Object)[field] = stranger
-				}
-			}))
+			remove := n.Pool.Node.Use(showStrangerInPayments(fields...))
 			dir := n.T.TempDir()
 			reportAccounts(n, dir, query)
 			remove()

@@ -1,0 +1,9 @@
+# Outside testers' cases
+
+Each bug has a note, and a script of the same name that shows it on real processes. A script exits 1 while its bug shows, and 0 with `--control`, which leaves the trigger out. CI does not run them: each bug has a test of its own.
+
+    make build
+    SPLITKEY_BIN=$PWD/bin python3 journal/evidence/cases/operator/join-drops-corrected-flags.py
+
+Many need root and `unshare`. Those about v0.2.0 take its programs from `$SPLITKEY_OLD_BIN`. Each folder's `leads.md` says what held, and what nobody has tried.
+[record/driver](record/driver/README.md) records a pool under faults and checks the record, and [record/verdicts.md](record/verdicts.md) has its verdict on each promise of v0.3.0.

@@ -1,0 +1,14 @@
+# A pool under faults, and a checker of its record
+`drive.py` runs `devnet chain`, 12 operators and `pool serve`. An owner, an API client and readers send a steady mix (`ORDERS`) beside faults (`FAULTS`).
+It needs root, `unshare`, `nft` and Python's `cryptography`. It runs in namespaces of its own, takes about a core, and uses `../lib.py` and `../proxy.py`.
+From the project's root, with the programs in `$SPLITKEY_BIN` (default `bin`):
+- `drive.py --seed 1 --minutes 8 --out runs/1 [--postgres] [--mend] [--all-duties] [--rival] [--dead] [--fallback] [--faults 2] [--skip store_lost,skew] [--only REGEX] [--slot 2 --slots-per-epoch 2]`
+- `check.py runs/1 runs/2 …` prints each breach, and a table of rules, promises and counts. It exits 1 on a breach, and also reads a run that is not over.
+- `check.py --spoil runs/1` spoils the record in 21 ways, and fails unless the right rule notices each. That takes a record of `wide.py` with cases for each rule.
+- `wide.py` takes the same flags, `--orders REGEX` and `--liar`. It gives some orders through an offline guardian or another wallet, and adds the pool's terms, the operators' own commands and their status.
+- `tours.py NAME runs/NAME` makes one fixed run, and prints its verdicts: `two_pools`, `thresholds` (needs `strace`), `izar` or `upgrade` (needs `$SPLITKEY_OLD_BIN`). It draws free ports of the loopback.
+- `build-liar FOLDER` builds the one faulty member: the operator inside the lab's adversary and cheat. Name that folder in `$SPLITKEY_LIAR_BIN`. All other processes are the unchanged programs.
+
+A run's folder has `record.jsonl` (each command, request, answer and fault), `submitted.jsonl` (all that was sent to the chain, as the proxy saw it), `chain/` and the logs.
+A seed fixes each client's draws, but keys and timing differ. `--rival` adds a competing folder, `--dead` keeps one operator down, and `--faults 0` is the control. A breach is a lead: script it before you call it a bug.
+Keep 2 s slots with `--all-duties`. Disks are tmpfs (no test of fsync), partial signatures are not seen, and the chain, not the checker, verifies signatures.
