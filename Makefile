@@ -56,6 +56,7 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSeco
 	NoRestartRestoreOrVouchRevives OneLiarCannotHaveAKeyHalted MembersThatUpgradeTogether NoLiesAndRestores AViewFitsAnyChains EachLieIsBeatenThoughTheHeads \
 	ReconcileRefusesUpToF EachLieInABatchIsCaught TwoLiarsOfSevenThatEcho EachReleasesBackupRestores ALiarThatTellsTwoOffers \
 	EachLieIsToldAndBeaten ALieInABatchCosts ALiarThatCoversItsTracks EachBranchStaysAsAMapWas APoolOfMadeUpKeysGets \
+	EveryCommandMeetsEveryTrouble \
 	APoolThatListsAnothersOperators OnFastLinksNoCrashOfTheLeader CertificatesOfThisBuildVerify
 tests-named = ^Test($(subst $() ,|,$(strip $(1))))
 SWEEPS := $(call tests-named,$(sweep-names))

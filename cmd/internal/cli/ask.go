@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"strings"
@@ -18,7 +19,7 @@ const confirmTries = 3
 func Confirm(cmd *cobra.Command, action, phrase string) error {
 	cmd.PrintErrf("To %s, type %q: ", action, phrase)
 	for try := 1; ; try++ {
-		answer, err := readLine(cmd.InOrStdin())
+		answer, err := readAnswer(cmd)
 		if strings.EqualFold(answer, phrase) {
 			return nil
 		}
@@ -42,7 +43,7 @@ func AskForFlags(cmd *cobra.Command, questions []Question) error {
 	for _, q := range questions {
 		for !cmd.Flags().Changed(q.Flag) {
 			cmd.PrintErrf("%s\n> ", q.Text)
-			answer, err := readLine(cmd.InOrStdin())
+			answer, err := readAnswer(cmd)
 			if answer == "" && err != nil {
 				return NotConfirmed.Errorf("no answer came, so nothing was changed; a script can give --%s", q.Flag)
 			}
@@ -67,6 +68,23 @@ func (q Question) take(cmd *cobra.Command, answer string) (err error) {
 	}
 	err = cmd.Flags().Set(q.Flag, answer)
 	return cmp.Or(errors.Unwrap(err), err) // the outer error names a flag, which the person never typed
+}
+
+// readAnswer is readLine, and gives up when the command's context ends.
+func readAnswer(cmd *cobra.Command) (string, error) {
+	var answer string
+	ctx, read := cmp.Or(cmd.Context(), context.Background()), make(chan error, 1)
+	go func() {
+		var err error
+		answer, err = readLine(cmd.InOrStdin())
+		read <- err
+	}()
+	select {
+	case err := <-read:
+		return answer, err
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
 }
 
 // readLine reads a byte at a time, so that the answers to later questions stay in the input.

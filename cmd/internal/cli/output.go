@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"runtime"
 	"strings"
@@ -82,10 +83,11 @@ func InParallel(cmd *cobra.Command, step string, workers, count int, do func(i i
 	p := StartProgress(cmd)
 	defer p.End()
 	faults, finished := make([]error, count), p.Counter(step, count)
+	ctx := cmp.Or(cmd.Context(), context.Background())
 	var failed atomic.Bool
 	fanout.Over(min(workers, runtime.GOMAXPROCS(0)), count, func(i int) {
 		if !failed.Load() {
-			if faults[i] = do(i); faults[i] != nil {
+			if faults[i] = cmp.Or(do(i), ctx.Err()); faults[i] != nil {
 				failed.Store(true)
 			}
 			finished()

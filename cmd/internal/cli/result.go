@@ -52,6 +52,7 @@ type execution struct {
 	result  any
 	settled bool // ReturnNow has had the last word
 	printed bool
+	unread  []string              // what the command could not find out
 	unsaid  atomic.Pointer[error] // why some words did not reach the standard output
 }
 
@@ -182,8 +183,15 @@ func (e *execution) print(cmd *cobra.Command, failure error, args []string) erro
 			return err
 		}
 	}
+	var additions []any
+	if len(e.unread) > 0 {
+		additions = append(additions, map[string][]string{"unread": e.unread})
+	}
 	if failure != nil {
-		described, err := json.Marshal(describeFailure(failure, args))
+		additions = append(additions, describeFailure(failure, args))
+	}
+	for _, addition := range additions {
+		described, err := json.Marshal(addition)
 		switch {
 		case err != nil:
 			return err
@@ -200,4 +208,10 @@ func (e *execution) print(cmd *cobra.Command, failure error, args []string) erro
 	}
 	_, err := cmd.OutOrStdout().Write(append(document, '\n'))
 	return err
+}
+
+// NoteUnread adds a source that a command could not read to the field "unread" of its document.
+func NoteUnread(cmd *cobra.Command, source string) {
+	e := executionOf(cmd)
+	e.unread = append(e.unread, source)
 }

@@ -2,15 +2,12 @@ package poolcli
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/pool/api"
@@ -43,12 +40,7 @@ func (o *poolOptions) openJobs(cmd *cobra.Command) (j jobs, _ error) {
 			return broadcast(ctx, cmd, node, exits, new(exitsResult))
 		},
 	}
-	trial, err := j.worker.Open(cmd.Context())
-	if err == nil {
-		err = trial.Close()
-	}
-	// While a command holds the folder, only the jobs' own vault can show that the password is right.
-	if err != nil && (!errors.Is(err, disk.ErrLocked) || !o.has(filepath.Join(api.Dir, api.KeyFile))) {
+	if err := o.tryOpening(cmd.Context(), hot, node); err != nil {
 		return j, err
 	}
 	j.queue, err = api.OpenQueue(o.dir, hot.Password, vault.Strong)

@@ -2,6 +2,7 @@ package poolcli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -52,6 +53,9 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
+// exitUnknown is the state of an exit whose answer was lost. The beacon node may have taken it.
+const exitUnknown exitState = "unknown"
+
 // broadcast sends every exit before it looks into any refusal, since exits may be needed in a hurry.
 // Of several exits for one index it tries each until one is taken, since an early exit may be void.
 func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []deposits.Exit, result *exitsResult) error {
@@ -62,7 +66,7 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 			return ctx.Err()
 		}
 		if err := node.SubmitExit(ctx, e.Message.Epoch, e.Message.Index, e.Signature); err != nil {
-			refused[e.Message.Index] = err
+			refused[e.Message.Index] = errors.Join(refused[e.Message.Index], err)
 		} else {
 			taken[e.Message.Index] = true
 			delete(refused, e.Message.Index)
@@ -78,9 +82,13 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 	if needless := dropNeedless(ctx, node, refused); needless > 0 {
 		cli.Say(cmd, "Passed over %s that an earlier exit has ended, or is about to.", cli.Counted(needless, "validator"))
 	}
+	unknown := 0
 	for _, e := range onePerValidator(exits) {
-		if err := refused[e.Message.Index]; err != nil {
+		if err := refused[e.Message.Index]; beacon.IsRefusal(err) {
 			result.add(e, exitEntry{State: exitRefused, Reason: err.Error()})
+		} else if err != nil {
+			unknown++
+			result.add(e, exitEntry{State: exitUnknown, Reason: err.Error()})
 		} else if untaken[e.Message.Index] != nil {
 			result.add(e, exitEntry{State: exitLeaving})
 		}
@@ -90,6 +98,10 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 	}
 	for _, index := range slices.Sorted(maps.Keys(refused))[:min(len(refused), mostListed)] {
 		cmd.PrintErrf("validator %d: %v\n", index, refused[index])
+	}
+	if unknown > 0 {
+		return cli.Incomplete.Errorf("the beacon node gave no clear answer to %s, and MAY HAVE TAKEN them: run this again to find out",
+			cli.Counted(unknown, "exit"))
 	}
 	return cli.Incomplete.Errorf("the beacon node refused %s; a validator must have been active for some time "+
 		"(256 epochs on mainnet), and its exit be signed for this network", cli.Counted(len(refused), "exit"))

@@ -65,9 +65,9 @@ func (o *poolOptions) executionURLs() []string {
 
 // connect gives a pool its nodes. Of several execution nodes it takes the first that answers. node may be nil.
 func (o *poolOptions) connect(ctx context.Context, p *coordinator.Pool, node *beacon.Client) error {
-	p.Timeout, p.Payment = o.timeout, o.payment
+	p.Timeout, p.Payment, p.Sockets = o.timeout, o.payment, o.seams.Sockets
 	p.Payment.MaxGasPrice = o.maxGasPrice * wallet.Gwei
-	config := execution.Config{Network: p.Definition().Network}
+	config := execution.Config{Network: p.Definition().Network, Sockets: o.seams.Sockets}
 	if node != nil {
 		p.Beacon, config.ChainID = node, node.ChainID
 	}

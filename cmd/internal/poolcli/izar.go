@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -46,7 +48,22 @@ func (p openPool) readStakes(ctx context.Context) (*requests.Chain, error) {
 		return nil, err
 	}
 	p.Progress("reading the chain's state", 0, len(validators))
-	return requests.Read(ctx, p.node, validators)
+	chain, err := requests.Read(ctx, p.node, validators)
+	if err != nil || len(chain.Unnamed) == 0 {
+		return chain, err
+	}
+	names, err := p.FindIzarKeys(ctx, chain.Unnamed)
+	if err != nil {
+		return nil, err
+	}
+	keyed := maps.Clone(names)
+	maps.DeleteFunc(keyed, func(_ tbls.PublicKey, name xmss.PublicKey) bool { return name == xmss.PublicKey{} })
+	p.node.KnowIzarKeys(func() (map[tbls.PublicKey]xmss.PublicKey, error) { return keyed, nil })
+	if chain, err = requests.Read(ctx, p.node, validators); err != nil {
+		return nil, err
+	}
+	chain.Unnamed = slices.DeleteFunc(chain.Unnamed, func(key tbls.PublicKey) bool { _, isNamed := names[key]; return isNamed })
+	return chain, nil
 }
 
 func (p openPool) readBeforeIzar(ctx context.Context) (*requests.Chain, error) {

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
-	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/pool/autoreplace"
@@ -41,11 +40,7 @@ func (o *poolOptions) withMender(cmd *cobra.Command, turns wait.Turns, serve fun
 	}
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
-	trial, err := m.Open(ctx)
-	if err == nil {
-		err = trial.Close()
-	}
-	if err != nil && !errors.Is(err, disk.ErrLocked) {
+	if err := o.tryOpening(ctx, hot, node); err != nil {
 		return err
 	}
 	reading := folder.Access{ReadOnly: true, StoreURL: hot.StoreURL}
@@ -79,4 +74,14 @@ func (o *poolOptions) openForReplacer(
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
+}
+
+// tryOpening shows a wrong password at a service's start. It opens the pool as a reader, so it waits for no command.
+func (o *poolOptions) tryOpening(ctx context.Context, access folder.Access, node *beacon.Client) error {
+	access.Reader = true
+	trial, err := o.openForReplacer(ctx, access, node)
+	if err != nil {
+		return err
+	}
+	return trial.Close()
 }

@@ -277,6 +277,7 @@ A validator with a silent member, or with a change under way, is passed over.` +
 			outcome, passedOver, err := p.Rebalance(ctx)
 			if outcome != nil && err == nil {
 				defer p.sayBalance(passedOver)
+				err = p.checkAllWereWeighed(passedOver)
 			}
 			return p.reportResharing(outcome, err, "No move would make the placement better.")
 		})
@@ -294,7 +295,22 @@ func (p openPool) previewRebalance(ctx context.Context) error {
 	cli.Say(p.cmd, "%v\nA rebalance would reshare %s. Nothing was changed.",
 		preview.After, cli.Counted(preview.Validators, "validator"))
 	p.sayPassedOver(preview.PassedOver)
+	if err := p.checkAllWereWeighed(preview.PassedOver); err != nil {
+		p.cmd.PrintErrf("WARNING: %s.\n", cli.Printable(err.Error()))
+	}
 	return nil
+}
+
+// checkAllWereWeighed fails if a silent operator could have gained a seat, or has kept a validator from moving.
+func (p openPool) checkAllWereWeighed(passedOver int) error {
+	silent := slices.DeleteFunc(p.Unread().Operators, func(id cluster.OperatorID) bool {
+		return passedOver == 0 && slices.Contains(p.Barred(), id)
+	})
+	if len(silent) == 0 {
+		return nil
+	}
+	return cli.Incomplete.Errorf("a rebalance leaves out the operators that do not answer, and their validators: %s. "+
+		"Run it again once they are back, or replace and bar them", p.names().list(silent))
 }
 
 func (p openPool) sayBalance(passedOver int) {

@@ -117,10 +117,13 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, ask
 			}
 			chain.Forget(stakes)
 			all, err := p.askEach(chain, stakes, ask)
-			if err != nil || len(all) == 0 {
-				return err
+			if err == nil && len(all) > 0 {
+				err = p.priceAndWrite(ctx, kind, all, *fee)
 			}
-			return p.priceAndWrite(ctx, kind, all, *fee)
+			if err == nil && len(*keys) == 0 && len(chain.Unnamed) > 0 {
+				return errUnnamed(chain.Unnamed...)
+			}
+			return err
 		})
 	}
 	return cmd
@@ -139,6 +142,9 @@ func chooseStakes(chain *requests.Chain, keys []tbls.PublicKey) (chosen []*reque
 		}
 	}
 	for key := range wanted {
+		if slices.Contains(chain.Unnamed, key) {
+			return nil, errUnnamed(key)
+		}
 		return nil, fmt.Errorf("%v is no validator of this pool, or the chain does not have it yet", key)
 	}
 	return chosen, nil
@@ -164,6 +170,8 @@ func (p openPool) askEach(chain *requests.Chain, stakes []*requests.Stake, ask a
 	}
 	if len(all) == 0 {
 		cli.Return(p.cmd, requestsResult{})
+	}
+	if len(all)+len(chain.Unnamed) == 0 {
 		cli.Say(p.cmd, "No validator needs this request, so nothing was written.")
 	}
 	return all, nil
@@ -202,4 +210,10 @@ func (p openPool) writeRequests(kind string, chainID uint64, all []requests.Requ
 		cli.Say(p.cmd, "WARNING: An earlier command has written the same ones. Look whether those are on their way.")
 	}
 	return nil
+}
+
+func errUnnamed(keys ...tbls.PublicKey) error {
+	return cli.Incomplete.Errorf("this LEAVES OUT %s that the chain may list under a leanXMSS key, such as %v. Neither this folder nor "+
+		"the members gave that key: copy the certificates from the folder that made it, or bring the members back",
+		cli.Counted(len(keys), "validator"), keys[0])
 }

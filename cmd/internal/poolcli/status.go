@@ -29,25 +29,35 @@ func statusCommand(o *poolOptions) *cobra.Command {
 	cli.Returns[watch.Report](cmd)
 	cli.Returns[report.Summary](cmd)
 	cli.Returns[placement.Assessment](cmd)
-	// Shows loads and the worst correlated failure with no network. Off, since it asks nobody, and so says nothing of
+	// Shows loads and the worst correlated failure from the log. Off, since it asks no member, and so says nothing of
 	// health. Turn it on to judge a placement. Its gain was not measured: journal/decisions/placement-by-the-pool.md.
 	load := cmd.Flags().Bool("load", false,
-		"ask nobody, and print the load on each operator and the worst correlated failure")
+		"read only the log, and print the load on each operator and the worst correlated failure")
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.onlyReads = true
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			if *load {
 				o.mayBeBehind = true
-				assessment := p.Assess()
-				cli.Return(cmd, assessment)
-				_, err := fmt.Fprint(cli.Words(cmd), assessment)
-				return err
+				return p.showLoad(ctx)
 			}
 			return p.showStatus(ctx, o.readOnly)
 		})
 	}
 	return cmd
+}
+
+func (p openPool) showLoad(ctx context.Context) error {
+	if _, err := p.Look(ctx); err != nil {
+		return err
+	}
+	if behind := p.Unread().Log; behind != nil {
+		p.cmd.PrintErrf("WARNING: %s.\nThese figures rest on %s.\n", cli.Printable(behind.Error()), cli.Counted(int(p.State().Records), "record"))
+	}
+	assessment := p.Assess()
+	cli.Return(p.cmd, assessment)
+	_, err := fmt.Fprint(cli.Words(p.cmd), assessment)
+	return err
 }
 
 func (p openPool) showStatus(ctx context.Context, readOnly bool) error {

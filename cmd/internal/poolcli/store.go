@@ -10,7 +10,6 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
@@ -76,19 +75,4 @@ func (p openPool) sayWhatIsSent(failure error) {
 	case p.Folder().Store.Failed():
 		cli.Say(p.cmd, "This command added NO MANDATE to the log. Run it again once the store is back.")
 	}
-}
-
-// failIfBehind is for the end of a command, and takes the error that this has met, if any.
-func (p openPool) failIfBehind(err error) error {
-	behind := p.CheckCurrent()
-	if _, drafted := errors.AsType[*coordinator.UnsignedError](err); drafted && behind != nil {
-		p.cmd.PrintErrf("WARNING: %s.\nSo the draft may leave validators out, or be stale. "+
-			"Draft it again once the execution node works.\n", cli.Printable(behind.Error()))
-	}
-	if err != nil || behind == nil {
-		return err
-	}
-	return fmt.Errorf("%w.\nWhat this command has done stands, but IT MAY NOT KNOW ALL that the pool has ordered. "+
-		"Run it again once the execution node works",
-		behind)
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -226,4 +227,16 @@ func parseData[T any](body []byte) (data T, err error) {
 		return data, errNoData
 	}
 	return *envelope.Data, nil
+}
+
+// IsRefusal reports whether each node that has failed a request has itself refused it. After a lost answer, or the error
+// of a server or a gateway, the node may have carried the request out.
+func IsRefusal(err error) bool {
+	switch cause := err.(type) { //nolint:errorlint // this walks the tree itself, since each branch must be a refusal
+	case *refusal:
+		return cause.status < http.StatusInternalServerError
+	case interface{ Unwrap() []error }:
+		return !slices.ContainsFunc(cause.Unwrap(), func(one error) bool { return !IsRefusal(one) })
+	}
+	return err != nil && IsRefusal(errors.Unwrap(err))
 }

@@ -134,11 +134,14 @@ func (pool *Pool) Onlooker() (*coordinator.Pool, *beacon.Client) {
 	return p, pool.connect(p)
 }
 
+// Seams returns the network and the clock of the pool's machine.
+func (pool *Pool) Seams() beacon.Seams { return beacon.Seams{Sockets: pool.host, Monotonic: monotonic} }
+
 // connect puts an open pool on the run's network, and returns its client of the beacon nodes.
 func (pool *Pool) connect(p *coordinator.Pool) *beacon.Client {
 	n := pool.network
 	p.Sockets = pool.host
-	node, err := beacon.NewWith(beacon.Seams{Sockets: pool.host, Monotonic: monotonic}, pool.nodeURLs...)
+	node, err := beacon.NewWith(pool.Seams(), pool.nodeURLs...)
 	n.must(err)
 	spec, err := p.ChainSpec()
 	n.must(err)

@@ -36,10 +36,6 @@ type Logs interface {
 // ErrNoLog says that we cannot read a pool's log, or do not serve that pool.
 var ErrNoLog = errors.New("we have no reading of this pool's log: run `splitkey doctor` to check our execution node")
 
-// mostFinalityLag is how many epochs the reach may lie behind the present on a chain that finalises. It is two as a
-// rule. An empty slot at an epoch's edge adds one, and so do the moments before we have read a new epoch's checkpoint.
-const mostFinalityLag = 4
-
 // CheckFinalises fails unless our execution node shows a chain that finalises. Nothing undoes a switch, and none can be
 // finished without finality.
 func (e Env) CheckFinalises(pool manifest.Digest) error {
@@ -51,7 +47,7 @@ func (e Env) CheckFinalises(pool manifest.Digest) error {
 	if err != nil && reach > 0 { // a test network's first keys are made before its beacon nodes run
 		return err
 	}
-	if reach+mostFinalityLag < now {
+	if reach+anchor.MostFinalityLag < now {
 		return fmt.Errorf("our execution node has finalised only the epochs before %d, and this is epoch %d", reach, now)
 	}
 	return e.CheckFreshHead(pool)

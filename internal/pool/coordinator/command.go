@@ -31,10 +31,11 @@ type command struct {
 	ctx    context.Context
 	sender *sender.Sender
 
-	silent map[cluster.OperatorID]error // those that have failed to answer, and are not worth a second wait
-	keys   survey.Snapshot
-	links  *survey.Links
-	idle   *calls.Idle // nil until keepConnections
+	silent    map[cluster.OperatorID]error // those that have failed to answer, and are not worth a second wait
+	unreached []cluster.OperatorID         // all that have ever been silent
+	keys      survey.Snapshot
+	links     *survey.Links
+	idle      *calls.Idle // nil until keepConnections
 	// strangers are operators that may have the log's records, although our copy of it does not know them yet.
 	strangers []manifest.OperatorRecord
 
@@ -105,8 +106,12 @@ func (c *command) readIfPossible() error {
 func (c *command) syncOnce(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
+	before := c.State().HotKey
 	if err := c.syncLogs(ctx, func() []lane.Source { return c.sources(ctx) }); err != nil {
 		return err
+	}
+	if c.log.CheckHead() != nil && c.State().HotKey == before {
+		return nil // a node that is behind must not bring back a key that the folder has seen replaced
 	}
 	return c.folder.FollowHotKey(c.State().HotKey.Key)
 }
@@ -173,6 +178,7 @@ func (c *command) ask(questions func(*calls.Conns)) {
 	for id, err := range conns.Results() {
 		if err != nil {
 			c.silent[id] = err
+			c.unreached = cluster.Union(c.unreached, []cluster.OperatorID{id})
 		}
 	}
 }

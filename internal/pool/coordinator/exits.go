@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -81,7 +82,7 @@ func (p *Pool) beginExiting(ctx context.Context, keys []tbls.PublicKey) (*comman
 	if err := c.readIfPossible(); err != nil {
 		return nil, nil, err
 	}
-	if err := cmp.Or(p.CheckHotKey(), c.findFunded()); err != nil {
+	if err := cmp.Or(p.checkMayCall(), c.findFunded()); err != nil {
 		return nil, nil, err
 	}
 	validators, err := planner.Find(filter(p.State().InOrder(), func(v *validator) bool {
@@ -155,6 +156,9 @@ func (p *Pool) exitOrder(validators []*validator) mandate.Order {
 		until = time.Now().Add(offlineExitTime)
 	}
 	order := mandate.Exit{HotKey: mandate.Ed25519(p.State().HotKey.Key), Until: mandate.MomentOf(until)}
+	if p.checkMayCall() == nil { // the same key, unless our log is behind
+		order.HotKey = mandate.Ed25519(manifest.KeyOf(p.folder.HotKey()))
+	}
 	for _, v := range validators {
 		order.Validators = append(order.Validators, v.Named())
 	}

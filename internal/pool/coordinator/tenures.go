@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
+	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -72,4 +73,13 @@ func (l Look) IzarKeyFinder() IzarKeyFinder {
 		}
 		return keys
 	}
+}
+
+// FindIzarKeys is an IzarKeyFinder's answer for the validators with these keys.
+func (p *Pool) FindIzarKeys(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]xmss.PublicKey, error) {
+	validators, err := planner.Find(p.State().InOrder(), keys)
+	if err != nil {
+		return nil, err
+	}
+	return Look{p.newCommand(ctx)}.IzarKeyFinder()(ctx, validatorIDsOf(validators)), nil
 }

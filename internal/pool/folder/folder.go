@@ -60,7 +60,7 @@ type Folder struct {
 	dir      string
 	access   Access
 	lock     io.Closer          // nil if the folder is only read
-	isBeside bool               // it is a Reader's, and another command has the folder or the store
+	isBeside bool               // it is a Reader's, and another command has the folder, or the store is unavailable
 	hotKey   ed25519.PrivateKey // nil if the folder is Keyless, or has lost that key
 	nextKey  ed25519.PrivateKey // nil unless NextKeyFile exists
 	payer    ed25519.PrivateKey // nil until PayerSecret has opened its vault
@@ -143,7 +143,7 @@ func (f *Folder) openStore(ctx context.Context) (err error) {
 		f.Store, err = store.Open(ctx, location, f.Pool, f.access.Waiting)
 		return err
 	default:
-		if f.Store, err = store.OpenIfFree(ctx, location, f.Pool); !errors.Is(err, store.ErrBusy) {
+		if f.Store, err = store.OpenIfFree(ctx, location, f.Pool); !errors.Is(err, store.ErrUnavailable) { // which a busy one is too
 			return err
 		}
 		f.isBeside = true

@@ -47,7 +47,7 @@ type attempt struct {
 }
 
 func (r *Runner) attempt(ctx context.Context, jobs []*Job, retry bool) error {
-	if err := r.Sender.Sync(ctx); err != nil {
+	if err := r.Sender.Refresh(ctx); err != nil {
 		return err
 	}
 	conns, hangUp := r.connect(ctx)

@@ -269,7 +269,7 @@ func (r *Runner) send(ctx context.Context, jobs []*Job) error {
 	if len(inPhase(jobs, Proved)) == 0 {
 		return nil
 	}
-	if err := r.Sender.Sync(ctx); err != nil {
+	if err := r.Sender.Refresh(ctx); err != nil {
 		return err
 	}
 	byExpiry := map[duty.Epoch][]*Job{}

@@ -53,11 +53,12 @@ type step struct {
 	isFetched bool // the store lacks its body
 }
 
-var errUnread = errors.New("the chain was not asked")
+// ErrNotAsked says that a command has not tried to read the log.
+var ErrNotAsked = errors.New("the chain was not asked")
 
 // Open returns what the folder has of the log. Until Sync, the head goes by stored records that nothing has verified.
 func Open(f *folder.Folder) (*Copy, error) {
-	c := &Copy{folder: f, failure: errUnread}
+	c := &Copy{folder: f, failure: ErrNotAsked}
 	return c, c.load()
 }
 

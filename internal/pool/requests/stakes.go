@@ -72,6 +72,8 @@ type Chain struct {
 
 	Stakes  []*Stake // the pool's, by index
 	Unknown int      // validators of the pool that the chain does not have
+	// Unnamed are those of them that it may have after all, since Izar lists a validator under its leanXMSS key.
+	Unnamed []tbls.PublicKey
 
 	// ReadRegistrations fills these.
 	Registrations []beacon.PQRegistration // in the state's order: the pool's, and those that concern them
@@ -136,6 +138,8 @@ func (c *Chain) readStakes(ctx context.Context, node *beacon.Client, validators 
 	for _, v := range validators {
 		if state, known := found[v.Key]; known {
 			byIndex[state.Index] = v
+		} else if c.Epoch >= c.Izar && v.XMSS == nil {
+			c.Unnamed = append(c.Unnamed, v.Key)
 		}
 	}
 	c.Unknown = len(validators) - len(byIndex)

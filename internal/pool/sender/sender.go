@@ -68,6 +68,7 @@ type Sender struct {
 	Progress   func(step string, done, total int)
 
 	wallet   *wallet.Wallet
+	reorgs   reorgs
 	records  []*Record     // all that were sent, in order
 	settled  int           // see open
 	exported []anchor.Call // all that were written to the file, in order
@@ -86,10 +87,11 @@ type Record struct {
 	standIn anchor.Call // for quotes
 	body    duty.Root
 	seal    []byte
-	after   uint64          // how many records were final when it was sealed
-	pending *wallet.Pending // nil until it is sent, and once nothing more can come of it
+	after   uint64           // how many records were final when it was sealed
+	pending *wallet.Pending  // nil until it is sent, and once nothing more can come of it
+	hotKey  poolstate.HotKey // the head's, when it was sealed
 	sends   int
-	// isNeedless says that another transaction of the account has done the work of this notice, which was then not sent.
+	// isNeedless says that another transaction of the account has done the work of this record, which was then not sent.
 	isNeedless bool
 	voidAt     uint64 // the number of a void copy, since which it was sent again
 }
@@ -118,8 +120,10 @@ func (e *ExportedError) Error() string {
 }
 
 // Poll returns the time between two looks at the chain.
-func (s *Sender) Poll() time.Duration {
-	return min(time.Duration(s.Log.Head().Definition.ChainSpec.SlotMS)*time.Millisecond/2, 2*time.Second)
+func (s *Sender) Poll() time.Duration { return min(s.slotLength()/2, 2*time.Second) }
+
+func (s *Sender) slotLength() time.Duration {
+	return time.Duration(s.Log.Head().Definition.ChainSpec.SlotMS) * time.Millisecond
 }
 
 // Send seals some entries, and hands them to the node in their order. It waits for no block.
@@ -220,7 +224,7 @@ func (s *Sender) try(sealed []anchor.Append) (records []*Record, _ error) {
 		}
 		records = append(records, &Record{
 			entry: entry, call: record.Call(), standIn: standIn(record),
-			body: sha256.Sum256(record.Body), seal: record.Seal, after: s.Log.Final().Records,
+			body: sha256.Sum256(record.Body), seal: record.Seal, after: s.Log.Final().Records, hotKey: s.Log.Head().HotKey,
 		})
 	}
 	return records, nil
@@ -272,12 +276,16 @@ func (s *Sender) dropVoid() {
 			continue
 		}
 		next, void := trial.Try(s.unexpired(r.entry), time.Now())
-		switch m := r.entry.Mandate; {
+		m := r.entry.Mandate
+		if void == nil && m != nil && m.HotKey != nil && trial.HotKey != r.hotKey {
+			void = poolstate.ErrStale // the fold would take it, but the key that it was to replace is gone already
+		}
+		switch {
 		case r.pending.WasOffered():
+		case m != nil && s.isCarriedOut(m, void):
+			r.isNeedless = true
 		case void != nil:
 			s.giveUp(r, fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), void))
-		case m != nil:
-			r.isNeedless = addsNothing(m, trial)
 		}
 		if void == nil {
 			trial = next
@@ -285,11 +293,21 @@ func (s *Sender) dropVoid() {
 	}
 }
 
-// addsNothing reports whether a mandate only cancels and revokes what has ended already. The fold lets such a notice count.
-func addsNothing(m *mandate.Mandate, state *poolstate.State) bool {
-	isInForce := func(key mandate.SigningKey) bool { return !state.Revoked(key.Ed25519) }
-	waits := func(digest manifest.Digest) bool { return !state.Cancelled(digest) }
-	return len(m.Revoke)+len(m.Cancel) > 0 && !slices.ContainsFunc(m.Revoke, isInForce) && !slices.ContainsFunc(m.Cancel, waits)
+// isCarriedOut reports whether another record has done all that a mandate orders. void is why the fold refuses it, if it does.
+func (s *Sender) isCarriedOut(m *mandate.Mandate, void error) bool {
+	switch head := s.Log.Head(); {
+	case m.HotKey != nil:
+		return head.HotKey.Key == m.HotKey.Key.Ed25519
+	case len(m.Revoke) > 0:
+		return !slices.ContainsFunc(m.Revoke, func(key mandate.SigningKey) bool { return !head.Revoked(key.Ed25519) })
+	case len(m.Cancel) > 0:
+		return !slices.ContainsFunc(m.Cancel, func(digest manifest.Digest) bool { return !head.Cancelled(digest) })
+	case void == nil:
+		return false
+	}
+	logged, _ := s.Log.Mandates() // without them it counts as void, and the command says so
+	digest := m.Digest()
+	return slices.ContainsFunc(logged, func(other *mandate.Mandate) bool { return other.Digest() == digest })
 }
 
 // giveUp is for a record that can no longer count.

@@ -57,7 +57,13 @@ func (s *Sender) count(step string, state *poolstate.State) (_ string, done, tot
 // Until follows the log until a condition says that all of its subjects are done. Meanwhile it shows the condition's
 // progress, and sends again each record that a reorg has dropped. It fails if the nodes fail or are behind for too long,
 // if a record is overdue, and if the chain does not finalise for too long.
-func (s *Sender) Until(ctx context.Context, condition func() (step string, done, total int)) error {
+func (s *Sender) Until(ctx context.Context, judge func() (step string, done, total int)) error {
+	condition := func() (step string, done, total int) {
+		if s.awaitsDropped() {
+			return "waiting for the records that a reorg has dropped", 0, 1
+		}
+		return judge()
+	}
 	var err error
 	for lastGood, lastFinality := time.Now(), time.Now(); ; {
 		step, done, total := condition()

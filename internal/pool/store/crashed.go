@@ -41,10 +41,20 @@ func openToRead(path string) (database, error) {
 	}
 }
 
+// primary masks the kind of failure in a code of SQLite's. The rest of the code says where.
+const primary = 0xff
+
+// isDiskFault reports whether SQLite could not get at its file, which may well be whole.
+func isDiskFault(err error) bool {
+	failure, ok := errors.AsType[*driver.Error](err)
+	return ok && slices.Contains([]int{
+		codes.SQLITE_BUSY, codes.SQLITE_IOERR, codes.SQLITE_FULL, codes.SQLITE_CANTOPEN, codes.SQLITE_PERM, codes.SQLITE_NOMEM,
+	}, failure.Code()&primary)
+}
+
 // isMalformed reports whether SQLite has found its file damaged. Our statements are fixed, so one that no longer fits
 // the tables shows that too. So does a file that we could open for writing, and whose header forbids that.
 func isMalformed(err error) bool {
-	const primary = 0xff // the rest of a code says where
 	failure, ok := errors.AsType[*driver.Error](err)
 	return ok && (failure.Code() == codes.SQLITE_READONLY ||
 		slices.Contains([]int{codes.SQLITE_CORRUPT, codes.SQLITE_ERROR}, failure.Code()&primary))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -56,12 +57,26 @@ func connect(ctx context.Context, url string, pool manifest.Digest) (_ *postgres
 	defer cancel()
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
-		return nil, "", fmt.Errorf("cannot reach %s, so nothing was changed: %w", name, err)
+		return nil, "", fmt.Errorf("cannot reach %s, so nothing was changed: %w", name, unavailableError{err})
 	}
-	if _, err := conn.Exec(ctx, sessionSettings+"SET search_path = "+schema); err != nil {
-		return nil, "", errors.Join(fmt.Errorf("cannot open %s, so nothing was changed: %w", name, err), conn.Close(ctx))
+	db := &postgres{conn: conn, pool: pool, schema: schema}
+	if err := db.enter(ctx); err != nil {
+		return nil, "", errors.Join(fmt.Errorf("cannot open %s, so nothing was changed: %w", name, unavailableError{err}), conn.Close(ctx))
 	}
-	return &postgres{conn: conn, pool: pool, schema: schema}, name, nil
+	return db, name, nil
+}
+
+// enter sets the session up. It checks the right to use the schema, since without that the tables only seem to be missing.
+func (p *postgres) enter(ctx context.Context) error {
+	if _, err := p.conn.Exec(ctx, sessionSettings+"SET search_path = "+p.schema); err != nil {
+		return err
+	}
+	var isBarred bool
+	const query = `SELECT count(*) > 0 FROM pg_namespace WHERE nspname = $1 AND NOT has_schema_privilege(oid, 'USAGE')`
+	if err := p.conn.QueryRow(ctx, query, p.schema).Scan(&isBarred); err != nil || !isBarred {
+		return err
+	}
+	return fmt.Errorf("the role %q lacks the right USAGE: grant it ALL on that schema, and on its tables", p.conn.Config().User)
 }
 
 // lock waits until no other command writes to the pool's store. If it has to wait, it first calls waiting, which may
@@ -96,7 +111,7 @@ func (p *postgres) commit(statements []statement) error {
 	for _, one := range statements {
 		batch.Queue(one.text, one.arguments...)
 	}
-	return p.markIfLost(p.conn.SendBatch(ctx, &batch).Close())
+	return p.markIfUnavailable(p.conn.SendBatch(ctx, &batch).Close())
 }
 
 func (p *postgres) eachRow(query statement, columns []any, take func() error) error {
@@ -107,12 +122,15 @@ func (p *postgres) eachRow(query statement, columns []any, take func() error) er
 		err = scanAll(rows, columns, take)
 		rows.Close()
 	}
-	return p.markIfLost(err)
+	return p.markIfUnavailable(err)
 }
 
-func (p *postgres) markIfLost(err error) error {
+func (p *postgres) markIfUnavailable(err error) error {
 	if err != nil && p.conn.IsClosed() {
-		return fmt.Errorf("%w: %w", ErrDisconnected, err)
+		return unavailableError{fmt.Errorf("%w: %w", ErrDisconnected, err)}
+	}
+	if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal && !showsDamage(refusal.Code) {
+		return unavailableError{err}
 	}
 	return err
 }
@@ -121,7 +139,7 @@ func (p *postgres) freeze() error {
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	_, err := p.conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`)
-	return p.markIfLost(err)
+	return p.markIfUnavailable(err)
 }
 
 func (p *postgres) hasTable(name string) (found bool, _ error) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 // It takes no lock and writes nothing, so it works beside any command. What is saved in the copy is lost at Close.
 // Certificates are most of a store, and most readers need only those of stops. So the copy begins with imported keys'.
 // The others are copied when they are asked for, and so are bodies and deposits, which only grow.
+//
+// If the store is unavailable, the copy lacks what it could not get, and Unread says so. The log comes from the chain anyway.
 func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Store, error) {
 	memory, err := openSQLite("snapshot", "memory")
 	if err != nil {
@@ -34,7 +37,7 @@ func Snapshot(ctx context.Context, location string, pool manifest.Digest) (*Stor
 			atOnce = append(atOnce, t)
 		}
 	}
-	if err := s.copyFrom(ctx, location, pool, allRows, atOnce...); err != nil {
+	if err := s.copyFrom(ctx, location, pool, allRows, atOnce...); err != nil && !errors.Is(err, ErrUnavailable) {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s.claimFor(pool)
@@ -46,7 +49,9 @@ var allRows statement
 // need comes before each use of a table that a snapshot may not have copied yet.
 func (s *Store) need(table string) error {
 	if copyTable := s.uncopied[table]; copyTable != nil {
-		if err := copyTable(); err != nil {
+		if err := copyTable(); errors.Is(err, ErrUnavailable) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		delete(s.uncopied, table)
@@ -57,23 +62,24 @@ func (s *Store) need(table string) error {
 func (s *Store) copyFrom(ctx context.Context, location string, pool manifest.Digest, where statement, tables ...table) (err error) {
 	var source database
 	if IsURL(location) {
-		source, s.name, err = connect(ctx, location, pool)
-		s.remote = true
+		var name string
+		source, name, err = connect(ctx, location, pool)
+		s.name, s.remote = cmp.Or(name, "the store"), true // and never the URL, which may hold a password
 	} else if _, missing := os.Stat(location); errors.Is(missing, fs.ErrNotExist) {
 		return nil
 	} else {
 		source, err = openToRead(location)
 	}
-	if err != nil {
+	if s.unread = err; err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, source.close()) }()
 	if err := source.freeze(); err != nil {
-		return s.Damaged(err)
+		return s.fail("read", err)
 	}
 	for _, t := range tables {
 		if err := s.copyTable(source, t, where); err != nil {
-			return s.Damaged(err)
+			return s.fail("read", err)
 		}
 	}
 	return nil

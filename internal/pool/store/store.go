@@ -67,15 +67,13 @@ type database interface {
 	close() error
 }
 
-// ErrDisconnected marks a query that failed because the server is gone. The store's contents are whole.
-var ErrDisconnected = errors.New("the connection is lost")
-
 // Store is an open database. Each method that changes it is one transaction, which is durable when the method returns.
 type Store struct {
 	name      string // for messages
 	remote    bool
 	db        database
 	failed    bool
+	unread    error
 	uncopied  map[string]func() error              // see Snapshot
 	copyAgain func(t table, where statement) error // nil but for a snapshot
 	unsound   int                                  // how many of its records were found to be false
@@ -110,7 +108,7 @@ func openInTurn(ctx context.Context, location string, pool manifest.Digest, wait
 		return nil, err
 	}
 	if err := db.lock(ctx, waiting); err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot open %s, so nothing was changed: %w", name, err), db.close())
+		return nil, errors.Join(fmt.Errorf("cannot open %s, so nothing was changed: %w", name, unavailableError{err}), db.close())
 	}
 	return (&Store{name: name, remote: true, db: db}).claimFor(pool)
 }
@@ -118,7 +116,7 @@ func openInTurn(ctx context.Context, location string, pool manifest.Digest, wait
 // claimFor returns the store if it can serve the pool, and otherwise closes it.
 func (s *Store) claimFor(pool manifest.Digest) (*Store, error) {
 	if err := s.claim(pool); err != nil {
-		return nil, errors.Join(s.Damaged(err), s.Close())
+		return nil, errors.Join(s.fail("open", err), s.Close())
 	}
 	return s, nil
 }
@@ -154,9 +152,6 @@ func (s *Store) Close() error { return s.db.close() }
 // IsShared reports whether other folders may use the store too.
 func (s *Store) IsShared() bool { return s.remote }
 
-// Failed reports whether the store's disk or server has failed since the store was opened.
-func (s *Store) Failed() bool { return s.failed }
-
 // NoteFalse counts records that the caller has passed over, since they fail their checks.
 func (s *Store) NoteFalse(records int) { s.unsound += records }
 
@@ -168,20 +163,6 @@ func (s *Store) Warning() string {
 	return fmt.Sprintf("%s is damaged, or somebody has edited it. Its records that cannot be verified (%d) were "+
 		"passed over, and the true ones are fetched. Check its disk, and who can write to it",
 		s.name, s.unsound)
-}
-
-// Damaged returns the error for a store whose contents cannot be used.
-func (s *Store) Damaged(why error) error {
-	if errors.Is(why, ErrDisconnected) {
-		s.failed = true
-		return fmt.Errorf("cannot read %s; check the server: %w", s.name, why)
-	}
-	remedy := "move it away"
-	if s.remote {
-		remedy = "rename the schema"
-	}
-	return fmt.Errorf("%s cannot be used: %w. It is only a cache: %s, "+
-		"and the next command fetches the pool's log again", s.name, why, remedy)
 }
 
 // statement is one SQL statement with its arguments.
@@ -202,20 +183,16 @@ func (s *Store) change(statements ...statement) error {
 		return nil
 	}
 	s.failed = true
-	if isMalformed(err) {
-		return s.Damaged(err)
+	if !isMalformed(err) {
+		err = unavailableError{err}
 	}
-	suspect := "disk"
-	if s.remote {
-		suspect = "server"
-	}
-	return fmt.Errorf("cannot write to %s; check the %s: %w", s.name, suspect, err)
+	return s.fail("write to", err)
 }
 
 // eachRow runs a query. For each row it fills the columns, and calls take.
 func (s *Store) eachRow(query statement, columns []any, take func() error) error {
 	if err := s.db.eachRow(query, columns, take); err != nil {
-		return s.Damaged(err)
+		return s.fail("read", err)
 	}
 	return nil
 }
