@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
@@ -37,4 +38,17 @@ func TestAnExitsDraftKeepsItsFlags(t *testing.T) {
 	s.script("pool apply --dir p released.json --yes", "error.code=usage")
 	s.fails("pool apply --dir p released.json --send", "end 2 validators")
 	s.script("pool apply --dir p released.json --first-index 9 --save-each each", "exits.0.state=saved")
+
+	// A list that has only some of an order's exits gets the rest, on both routes.
+	const saveTo = " --first-index 20 --save "
+	for _, file := range []string{"direct.json", "drafted.json"} {
+		s.script("pool exit --dir p " + first + saveTo + file + guardianOf("p"))
+		s.script("pool exit --dir p "+second+" --first-index 21 --save "+file+guardianOf("p"), "error.code=conflict")
+	}
+	s.script("pool exit --dir p " + first + " " + second + saveTo + "direct.json" + guardianOf("p"))
+	draft("rest.json", first+" "+second+saveTo+"drafted.json")
+	s.script("pool apply --dir p rest.json")
+	if list := s.read("direct.json"); strings.Count(list, "signature") != 2 || s.read("drafted.json") != list {
+		t.Errorf("the lists are\n%s\nand\n%s", list, s.read("drafted.json"))
+	}
 }

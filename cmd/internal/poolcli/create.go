@@ -3,6 +3,7 @@ package poolcli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -36,6 +37,13 @@ func batchFlag(cmd *cobra.Command, name *string, usage string) {
 		}
 		return nil
 	})
+}
+
+func batchArgument(name string) string {
+	if name == "" {
+		return ""
+	}
+	return fmt.Sprintf(" --batch %q", name)
 }
 
 type planResult struct {
@@ -89,29 +97,16 @@ So a script names each batch with --batch: a batch is planned once, whenever and
 			return cli.Usage.Wrap(err)
 		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
-			if err := p.ReadForNewSeats(ctx); err != nil {
-				return err
-			}
-			if len(members) == 0 {
-				p.Pool, options, _ = p.WithinDelegation(0, options) // whatever is left of its count, so that a repeat plans the same
-			}
-			if batch, err := p.PlannedAlready(wanted, members, options); err != nil {
-				return err
-			} else if batch != nil {
-				cli.Return(cmd, planResult{batch, false, p.Assess()})
-				cli.Say(cmd, "Nothing was changed: an earlier command has planned the same %s. "+
-					"`splitkey pool create` makes any that are left.", cli.Counted(len(batch), "validator"))
-				return nil
-			}
-			committees, err := p.ChooseCommittees(ctx, wanted, members)
-			if err == nil {
-				err = p.Plan(committees, options)
-			}
+			batch, isNew, err := p.PlanOnce(ctx, wanted, members, options)
 			if err != nil {
 				return err
 			}
-			result := planResult{p.Batch(options.Batch), true, p.Assess()}
-			cli.Return(cmd, result)
+			result := planResult{batch, isNew, p.Assess()}
+			if cli.Return(cmd, result); !isNew {
+				cli.Say(cmd, "Nothing was changed: an earlier command has planned the same %s. "+
+					"`splitkey pool create%s` makes any that are left.", cli.Counted(len(batch), "validator"), batchArgument(options.Batch))
+				return nil
+			}
 			cli.Say(cmd, "%v\nPlanned %s of %d ETH. Make them with `splitkey pool create`.",
 				result.Placement, cli.Counted(len(wanted), "validator"), *ether)
 			if *ether < deposit.EtherToActivate {

@@ -96,7 +96,7 @@ type exitOptions struct {
 func exitFlags(cmd *cobra.Command) *exitOptions {
 	options := new(exitOptions)
 	cmd.Flags().StringVar(&options.files.list, "save", "",
-		"send no exit, and write them to this new `FILE` for pool broadcast")
+		"send no exit, and write them to this `FILE` for pool broadcast; it must be new, or have only some of the same exits")
 	cmd.Flags().StringVar(&options.files.folder, "save-each", "",
 		"send no exit, and write a file for each validator that lacks one in this `FOLDER`, as Lido's ejector reads them")
 	cmd.MarkFlagsMutuallyExclusive("save", "save-each")

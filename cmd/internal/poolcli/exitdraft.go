@@ -22,7 +22,7 @@ func (options *exitOptions) noteInDraft(err error, all bool) error {
 	if !isUnsigned {
 		return err
 	}
-	use := &mandatefile.ExitUse{Early: options.early, FirstIndex: options.firstIndex, All: all}
+	use := &mandatefile.ExitUse{Early: options.early, FirstIndex: options.firstIndex, All: all, Extends: options.files.extends}
 	var unresolved error
 	switch {
 	case options.files.list != "":
@@ -47,7 +47,7 @@ func (options *exitOptions) takeFromDraft(cmd *cobra.Command, use *mandatefile.E
 		return cli.Usage.Errorf("--first-index needs a draft that names the keys in the order of their deposits, and this one is for --all")
 	}
 	if !isTold {
-		options.files = exitFiles{list: use.File, folder: use.Folder}
+		options.files = exitFiles{list: use.File, folder: use.Folder, extends: use.Extends}
 	}
 	if !flags.Changed("first-index") {
 		options.early, options.firstIndex = use.Early, use.FirstIndex

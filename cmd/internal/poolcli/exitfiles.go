@@ -20,9 +20,12 @@ import (
 )
 
 // exitFiles says where exits are saved: in one list, in a folder with a file for each, or nowhere.
-type exitFiles struct{ list, folder string }
+type exitFiles struct {
+	list, folder string
+	extends      bool // the list has some of this order's exits, and gets the rest
+}
 
-func (f exitFiles) named() bool { return f != exitFiles{} }
+func (f exitFiles) named() bool { return f.list+f.folder != "" }
 
 // path names the index too, since a key can get early exits for several.
 func (f exitFiles) path(key tbls.PublicKey, index duty.ValidatorIndex) string {
@@ -69,6 +72,7 @@ func (p openPool) dropSavedExits(
 			want.State, want.File = exitSaved, path
 		}
 	})
+	options.files.extends = len(listed) > 0 && (options.files.extends || hasOnlyExitsOf(listed, slices.Concat(wanted, result.Exits), chain))
 	for _, want := range wanted {
 		if want.State == exitSaved {
 			result.Exits = append(result.Exits, want)
@@ -78,7 +82,7 @@ func (p openPool) dropSavedExits(
 		if want.Index != nil {
 			path = options.files.path(want.PublicKey, *want.Index)
 		}
-		if err := checkIsNew(path); err != nil {
+		if err := checkIsNew(path); err != nil && !options.files.extends {
 			return nil, fmt.Errorf("%w. It lacks the exit that is wanted for %v", err, want.PublicKey)
 		}
 		missing = append(missing, want)
@@ -87,6 +91,17 @@ func (p openPool) dropSavedExits(
 		cli.Say(p.cmd, "Passed over %s whose valid exit is saved there already.", cli.Counted(saved, "validator"))
 	}
 	return missing, nil
+}
+
+// hasOnlyExitsOf reports whether each listed exit is a valid one of a validator that the command has passed over.
+func hasOnlyExitsOf(listed map[duty.ValidatorIndex]deposits.Exit, entries []exitEntry, chain *duty.Chain) bool {
+	var own int
+	for _, e := range entries {
+		if e.State == exitSaved || e.State == exitLeaving && listed[*e.Index].IsSignedBy(e.PublicKey, chain) {
+			own++
+		}
+	}
+	return own == len(listed)
 }
 
 // exitsByIndex is empty for a file that is missing, or has no exits.
@@ -101,7 +116,9 @@ func exitsByIndex(path string) map[duty.ValidatorIndex]deposits.Exit {
 
 func (p openPool) saveExits(exits []deposits.Exit, files exitFiles, result *exitsResult) (err error) {
 	const syncsAtOnce = 32
-	if files.list != "" {
+	if files.extends {
+		err = extendList(files.list, exits)
+	} else if files.list != "" {
 		err = saveNew(files.list, exits)
 	} else if _, err = disk.OS(files.folder); err == nil {
 		err = cli.InParallel(p.cmd, "saving exits", syncsAtOnce, len(exits), func(i int) error {
@@ -131,6 +148,15 @@ func saveNew(path string, contents any) error {
 	return disk.Update(path, func() ([]byte, error) {
 		text, err := json.MarshalIndent(contents, "", "\t")
 		return append(text, '\n'), errors.Join(err, checkIsNew(path))
+	})
+}
+
+// extendList replaces a list of exits, atomically, by one with some more.
+func extendList(path string, more []deposits.Exit) error {
+	return disk.Update(path, func() ([]byte, error) {
+		saved, unread := readExits(path)
+		text, err := json.MarshalIndent(append(saved, more...), "", "\t")
+		return append(text, '\n'), errors.Join(err, unread)
 	})
 }
 

@@ -66,7 +66,7 @@ func consolidateCommand(o *poolOptions) *cobra.Command {
 func withdrawCommand(o *poolOptions) *cobra.Command {
 	var amount string
 	var gwei uint64
-	cmd := o.requestCommand("withdraw", "Write the requests that pay a part of validators' balances to their withdrawal addresses", false,
+	cmd := o.requestCommand(requests.Withdrawals, "Write the requests that pay a part of validators' balances to their withdrawal addresses", false,
 		func(chain *requests.Chain, s *requests.Stake) (requests.Request, error) {
 			return chain.Withdraw(s, gwei)
 		})

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/requests"
 	"github.com/splitkey/splitkey/internal/pool/sender"
 )
 
@@ -108,8 +109,8 @@ func resultOf(o *report.Outcome) outcomeResult {
 	for _, b := range o.Blamed {
 		result.Blamed = append(result.Blamed, blameResult{b.Operator.Name, failureResult{b.Reason, b.Validators}, b.Evidence})
 	}
-	if o.Deposits != "" {
-		result.Deposits = append(result.Deposits, depositsResult{o.Deposits, !o.Repeated && !o.Resumed})
+	for _, file := range o.DepositFiles() {
+		result.Deposits = append(result.Deposits, depositsResult{file.Path, !o.Repeated && !file.Resumed})
 	}
 	for _, path := range o.Recovered {
 		result.Deposits = append(result.Deposits, depositsResult{File: path})
@@ -125,7 +126,8 @@ func withCode(err error) error {
 	switch {
 	case errors.Is(err, logcopy.ErrMayBeBehind):
 		return cli.Behind.Wrap(err)
-	case errors.Is(err, coordinator.ErrOtherBatch), errors.Is(err, planner.ErrPlanWaits):
+	case errors.Is(err, coordinator.ErrOtherBatch), errors.Is(err, coordinator.ErrGivenUp), errors.Is(err, planner.ErrPlanWaits),
+		errors.Is(err, requests.ErrWrittenBefore):
 		return cli.Conflict.Wrap(err)
 	}
 	return err

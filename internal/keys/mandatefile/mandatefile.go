@@ -46,6 +46,7 @@ type ExitUse struct {
 	Early      bool   `codec:"3,early"`       // `--first-index` was given
 	FirstIndex uint64 `codec:"4,first_index"` // its value
 	All        bool   `codec:"5,all"`         // the keys were not named, so their order says nothing of their indices
+	Extends    bool   `codec:"6,extends"`     // the file has the order's other exits already
 }
 
 // Sealed is a record that anybody may send.

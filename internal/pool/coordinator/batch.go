@@ -1,18 +1,23 @@
 package coordinator
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // NewValidator is one validator of a batch.
@@ -23,7 +28,9 @@ type NewValidator struct {
 	// Foreign says that a delegated key has ordered it from another folder, which may be a thief's.
 	Foreign bool `json:"-"`
 
-	terms mandate.Create // with no keys
+	terms     mandate.Create // with no keys
+	isDropped bool           // the log has closed its move with no order to do so, and it must be ordered again
+	isGivenUp bool           // by `pool discard`
 }
 
 // Batch returns the validators of a named batch, whether they are planned, mandated or made.
@@ -34,7 +41,7 @@ func (p *Pool) Batch(name string) (batch []NewValidator) {
 		if v.Imported() || name != "" && !planner.InBatch(state.Pool, name, v.ValidatorID) {
 			continue
 		}
-		one := NewValidator{ID: v.ValidatorID, Foreign: !c.mayFund(v)}
+		one := NewValidator{ID: v.ValidatorID, Foreign: !c.mayFund(v), isGivenUp: v.GivenUp}
 		if one.Foreign && name == "" {
 			continue
 		}
@@ -59,37 +66,228 @@ func (p *Pool) Batch(name string) (batch []NewValidator) {
 // ErrOtherBatch says that a batch's name was used for other validators.
 var ErrOtherBatch = errors.New("give these validators another --batch")
 
-// PlannedAlready returns the batch that an earlier Plan has begun with the same request, or nil.
-// A batch with no name counts only until it is made: after that, the same request asks for more.
-func (p *Pool) PlannedAlready(sizes []int, named []cluster.OperatorID, options planner.ValidatorOptions) ([]NewValidator, error) {
-	batch := p.Batch(options.Batch)
+// ErrGivenUp says that a batch can never be whole.
+var ErrGivenUp = errors.New("order them anew under another --batch")
+
+// wholeBatch is Batch for a name, with the validators that were mandated and have left the log undealt.
+func (p *Pool) wholeBatch(name string) ([]NewValidator, error) {
+	batch, isListed := p.Batch(name), map[manifest.Digest]bool{}
+	for _, v := range batch {
+		isListed[v.ID] = true
+	}
+	isMissing := func(id manifest.Digest) bool { return !isListed[id] && planner.InBatch(p.State().Pool, name, id) }
+	mandates, err := p.log.Mandates()
+	if err != nil || !slices.ContainsFunc(mandates, func(m *mandate.Mandate) bool {
+		return m.Create != nil && slices.ContainsFunc(m.Create.Keys, func(key mandate.NewKey) bool { return isMissing(key.ValidatorID) })
+	}) {
+		return batch, err
+	}
+	ordered, err := p.everOrdered(name)
+	return append(batch, filter(ordered, func(v NewValidator) bool { return isMissing(v.ID) })...), err
+}
+
+// everOrdered returns a batch's validators as their last mandates have them. A name is free again once the log has none
+// of its validators, so the mandates from before that do not count.
+func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
+	places := map[manifest.Digest]int{}
+	for event, err := range p.Events() {
+		if err != nil {
+			return nil, err
+		}
+		if event.Void != nil {
+			continue
+		}
+		m := cmp.Or(event.Entry.Mandate, new(mandate.Mandate))
+		for _, key := range cmp.Or(m.Create, new(mandate.Create)).Keys {
+			if !planner.InBatch(p.State().Pool, name, key.ValidatorID) {
+				continue
+			}
+			if _, isKnown := places[key.ValidatorID]; !isKnown {
+				places[key.ValidatorID], all = len(all), append(all, NewValidator{})
+			}
+			all[places[key.ValidatorID]] = NewValidator{
+				ID: key.ValidatorID, Members: key.Members, terms: *m.Create, isDropped: true,
+				Foreign: event.After.Validator(key.ValidatorID).ByDelegate() && !p.hasOrdered(key, *m.Create),
+			}
+		}
+		for _, id := range m.Withdraw {
+			if at, isKnown := places[id]; isKnown {
+				all[at].isDropped, all[at].isGivenUp = false, true
+			}
+		}
+		if !slices.ContainsFunc(all, func(v NewValidator) bool { return event.After.Validator(v.ID) != nil }) {
+			all = nil
+			clear(places)
+		}
+	}
+	return all, nil
+}
+
+func checkNoneGivenUp(name string, batch []NewValidator) error {
+	if count := len(filter(batch, func(v NewValidator) bool { return v.isGivenUp })); count > 0 {
+		return fmt.Errorf("`splitkey pool discard` has given up %d of the %d validators of the batch %q: %w", count, len(batch), name, ErrGivenUp)
+	}
+	return nil
+}
+
+// PlanOnce chooses a committee for each of the sizes, or takes the named one, and stores the plan. If an earlier call has
+// begun the same batch, it returns that instead. A batch with no name counts only until it is made.
+// The folder's delegation gives the fee recipient of an address that it lists.
+func (p *Pool) PlanOnce(
+	ctx context.Context, sizes []int, named []cluster.OperatorID, asked planner.ValidatorOptions,
+) (_ []NewValidator, isNew bool, _ error) {
+	if err := p.ReadForNewSeats(ctx); err != nil {
+		return nil, false, err
+	}
+	if batch, err := p.plannedAlready(sizes, named, asked); batch != nil || err != nil {
+		return batch, false, err
+	}
+	within, options, _ := p.WithinDelegation(0, asked) // the guardian can order what the delegation does not allow
+	if len(named) > 0 {
+		within = p
+	}
+	committees, err := within.ChooseCommittees(ctx, sizes, named)
+	if err == nil {
+		err = p.Plan(committees, options)
+	}
+	return p.Batch(asked.Batch), true, err
+}
+
+// plannedAlready returns the batch that an earlier Plan has begun with the same request, or nil.
+func (p *Pool) plannedAlready(sizes []int, named []cluster.OperatorID, options planner.ValidatorOptions) (batch []NewValidator, err error) {
+	if options.Batch == "" {
+		batch = p.Batch("")
+	} else if batch, err = p.wholeBatch(options.Batch); err != nil {
+		return nil, err
+	}
 	if len(batch) == 0 {
 		return nil, nil
 	}
 	terms, err := p.view().Terms(options)
+	if err == nil && terms.Own.FeeRecipient == (duty.Address{}) {
+		err = p.takeDelegatedFeeRecipient(&terms, batch[0].terms.Own.FeeRecipient)
+	}
 	if err != nil {
 		return nil, err
 	}
 	book, _ := p.Customers() // with no book, no customer matches
+	isBegun := slices.ContainsFunc(batch, func(v NewValidator) bool { return v.PublicKey != nil })
 	isAsked := func(v NewValidator, size int) bool {
-		if v.Foreign || v.terms.Credentials != terms.Credentials || v.terms.Gwei != terms.Gwei || v.terms.Own != terms.Own {
+		if v.terms.Credentials != terms.Credentials || v.terms.Gwei != terms.Gwei || v.terms.Own != terms.Own {
 			return false
 		}
-		if v.PublicKey != nil { // its customer may have changed since, and a barred member may have been replaced
-			return len(v.Members) == size || len(v.Members) == len(named)
+		if isBegun { // its customer may have changed since, and a barred member may have been replaced
+			return len(v.Members) == cmp.Or(len(named), size)
 		}
 		isLeftOut := func(id cluster.OperatorID) bool { return slices.Contains(p.options.LeftOut, id) }
 		fits := len(named) == 0 && len(v.Members) == size || slices.Equal(v.Members, slices.Sorted(slices.Values(named)))
 		return fits && !slices.ContainsFunc(v.Members, isLeftOut) && book.Latest(v.ID) == customers.Canonical(options.Customer)
 	}
+	bySize := slices.SortedStableFunc(slices.Values(batch), func(a, b NewValidator) int { return len(a.Members) - len(b.Members) })
 	switch {
-	case slices.EqualFunc(batch, sizes, isAsked):
-		return batch, nil
+	case slices.EqualFunc(bySize, slices.Sorted(slices.Values(sizes)), isAsked):
+		return batch, checkNoneGivenUp(options.Batch, batch)
 	case options.Batch == "":
 		return nil, nil // Plan says that another plan waits
 	}
 	return nil, fmt.Errorf("the batch %q has %d validators, which are not those asked for now: %w", options.Batch, len(batch), ErrOtherBatch)
 }
 
-// DepositFiles returns this folder's files of first deposits, oldest first.
-func (p *Pool) DepositFiles() ([]deposits.File, error) { return deposits.Files(p.folder) }
+// takeDelegatedFeeRecipient gives some terms a fee recipient, if any delegation has ever listed it for their address.
+// A repeat of a plan must match although that delegation has ended.
+func (p *Pool) takeDelegatedFeeRecipient(terms *mandate.Create, feeRecipient duty.Address) error {
+	if feeRecipient == (duty.Address{}) {
+		return nil
+	}
+	payee := mandate.Payee{Withdrawal: terms.Credentials.Address(), FeeRecipient: feeRecipient}
+	mandates, err := p.log.Mandates()
+	if slices.ContainsFunc(mandates, func(m *mandate.Mandate) bool { return m.Delegate != nil && slices.Contains(m.Delegate.Payees, payee) }) {
+		terms.Own.FeeRecipient = feeRecipient
+	}
+	return err
+}
+
+// MadeBatch is what a folder can show of a named batch.
+type MadeBatch struct {
+	Files  []deposits.File
+	Staked []tbls.PublicKey // those in no file here, whose deposits the chain has
+}
+
+// Keys returns the keys that are in a file, and then those that are staked.
+func (b MadeBatch) Keys() (keys []tbls.PublicKey) {
+	for _, file := range b.Files {
+		for _, d := range file.Found {
+			keys = append(keys, d.PublicKey)
+		}
+	}
+	return append(keys, b.Staked...)
+}
+
+// CreateBatch is Create for one named batch, and touches no other. It orders again what the log has dropped of it.
+// Unless the outcome has failures, it fails if one of the batch's validators is left with no deposit.
+func (p *Pool) CreateBatch(ctx context.Context, name string) (made MadeBatch, outcome *report.Outcome, _ error) {
+	options := p.options
+	options.batch = name
+	c := p.With(options).newCommand(ctx)
+	if err := c.read(); err != nil {
+		return made, nil, err
+	}
+	batch, err := p.wholeBatch(name)
+	if err = cmp.Or(err, c.openLedger()); err != nil {
+		return made, nil, err
+	}
+	if len(batch) == 0 {
+		return made, nil, fmt.Errorf("no batch %q is planned or made: run `splitkey pool plan --batch` with that name first", name)
+	}
+	made, outcome = c.madeOf(batch), new(report.Outcome)
+	if len(made.Keys()) == len(batch) {
+		return made, outcome, checkNoneGivenUp(name, batch)
+	}
+	if err = c.begin(); err == nil {
+		err = c.findFunded()
+	}
+	if err != nil {
+		return made, nil, err
+	}
+	outcome, err = c.carryOut(planOf(batch))
+	if made = c.madeOf(batch); err != nil || outcome.Err() != nil {
+		return made, outcome, err
+	}
+	if lacking := len(batch) - len(made.Keys()); lacking > 0 {
+		err = fmt.Errorf("this folder has no deposit for %d of the batch's %d validators, and may write none: look in the folder "+
+			"that ordered them, or in a backup of %s", lacking, len(batch), p.folder.Path(folder.DepositsDir))
+	}
+	return made, outcome, cmp.Or(checkNoneGivenUp(name, batch), err)
+}
+
+// planOf returns the order for all that this folder may make of a batch. A thief's terms and committees stay out of it.
+func planOf(batch []NewValidator) (plan mandate.Create) {
+	var keys []mandate.NewKey
+	for _, v := range filter(batch, func(v NewValidator) bool { return !v.isGivenUp && !v.Foreign }) {
+		plan, keys = v.terms, append(keys, mandate.NewKey{ValidatorID: v.ID, Members: v.Members})
+	}
+	plan.Scheme, plan.Keys = mandate.SchemeBLS, keys
+	return plan
+}
+
+func (c *command) madeOf(batch []NewValidator) (made MadeBatch) {
+	var keyed []*validator
+	for _, one := range batch {
+		if v := c.State().Validator(one.ID); v.Newest() != nil && v.CheckFirstDeposit() == nil {
+			keyed = append(keyed, v)
+		}
+	}
+	made.Files = c.ledger.Locate(firstDeposits(keyed))
+	inFile := placesOf(made.Keys())
+	elsewhere := filter(keyed, func(v *validator) bool {
+		_, isHere := inFile[v.PublicKey]
+		return !isHere && c.mayFund(v) // a thief can put its own key on the chain
+	})
+	unstaked, _ := c.unstaked(elsewhere) // a key that the node has not shown counts as lacking
+	isUnstaked := placesOf(keysOf(unstaked))
+	made.Staked = filter(keysOf(elsewhere), func(key tbls.PublicKey) bool {
+		_, lacks := isUnstaked[key]
+		return !lacks
+	})
+	return made
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,24 +65,36 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 }
 
 // EarlierDeposits returns the path of the latest file of deposits from before the last command, or "".
+// It names no file of a Request.
 func (p *Pool) EarlierDeposits() string {
 	if p.last == nil || p.last.openLedger() != nil { // the command itself says what is wrong with the deposits
 		return ""
 	}
-	return p.last.ledger.Earlier()
+	return p.last.ledger.Earlier(p.last.recipient())
 }
 
 // Create has the plan mandated, and runs the DKG for each new key that the log has open. It also finishes any
 // validator whose deposit is still missing.
 func (p *Pool) Create(ctx context.Context) (*report.Outcome, error) {
 	c, err := p.beginWithSeats(ctx)
-	if err == nil {
-		err = cmp.Or(p.checkTakesDeposits(ctx), c.openLedger())
-	}
 	if err != nil {
 		return nil, err
 	}
-	if err := c.orderPlan(); err != nil {
+	plan, err := p.folder.Plan()
+	if err != nil && (len(c.planner().Planned) > 0 || !errors.Is(err, folder.ErrForeignPlan)) {
+		return nil, err
+	}
+	return c.carryOut(plan)
+}
+
+// carryOut is Create for a given plan.
+func (c *command) carryOut(plan mandate.Create) (*report.Outcome, error) {
+	if err := cmp.Or(c.checkTakesDeposits(c.ctx), c.openLedger()); err != nil {
+		return nil, err
+	}
+	stored := c.planned
+	c.planned = plan.Keys
+	if err := c.orderPlan(plan); err != nil {
 		return nil, err
 	}
 	r := c.newRunner()
@@ -91,27 +104,38 @@ func (p *Pool) Create(ctx context.Context) (*report.Outcome, error) {
 	}
 	outcome, err := c.finish(r, err)
 	outcome.FailWithoutDeposit()
-	return outcome, errors.Join(err, c.checkPlanIsOurs(), c.dropPlanIfFinal())
+	return outcome, errors.Join(err, c.checkPlanIsOurs(stored), c.dropPlanIfMade(stored))
 }
 
-// orderPlan has the guardian mandate what the log lacks of the stored plan.
-func (c *command) orderPlan() error {
-	terms, err := c.folder.Plan()
-	planned := c.planner().Planned
-	if err != nil && (len(planned) > 0 || !errors.Is(err, folder.ErrForeignPlan)) {
-		return err
-	}
+// orderPlan has the guardian mandate what the log lacks of a plan.
+func (c *command) orderPlan(terms mandate.Create) error {
 	var committees [][]cluster.OperatorID
-	for _, key := range planned {
+	for _, key := range c.planner().Planned {
 		committees = append(committees, key.Members)
 	}
 	if c.checkLinks(committees) {
 		return fmt.Errorf("nothing was changed: %w, or plan anew after `splitkey pool discard`", c.links.Err(c.roster()))
 	}
 	return c.order(func() ([]mandate.Order, error) {
-		order, err := c.planner().Create(terms)
+		order, err := c.planner().Excluding(c.unlisted(committees)...).Create(terms)
+		if err != nil { // the guardian may seat whom the delegated key may not
+			order, err = c.planner().Create(terms)
+		}
 		return c.withBars(order), err
 	})
+}
+
+// unlisted returns the operators that are in none of some committees, and that the key which will sign may not seat.
+func (c *command) unlisted(committees [][]cluster.OperatorID) []cluster.OperatorID {
+	d := c.usableDelegation()
+	if d == nil {
+		return nil
+	}
+	others := maps.Clone(c.State().Operators)
+	for _, id := range slices.Concat(d.Operators, slices.Concat(committees...)) {
+		delete(others, id)
+	}
+	return slices.Collect(maps.Keys(others))
 }
 
 // withBars adds to an order those that bar the proved cheats, if the guardian is at hand.
@@ -143,10 +167,11 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 	return r.Switch(c.ctx, jobs...)
 }
 
-// dropPlanIfFinal removes a plan that no reorg can take out of the log any more.
-func (c *command) dropPlanIfFinal() error {
-	isOpen := func(key mandate.NewKey) bool { return c.FinalState().Validator(key.ValidatorID) == nil }
-	if len(c.planned) == 0 || slices.ContainsFunc(c.planned, isOpen) {
+// dropPlanIfMade removes the stored plan once each of its keys is final. Until then the log can lose some: a retirement
+// and the end of a delegation close open moves.
+func (c *command) dropPlanIfMade(stored []mandate.NewKey) error {
+	isOpen := func(key mandate.NewKey) bool { return c.FinalState().Validator(key.ValidatorID).Newest() == nil }
+	if len(stored) == 0 || slices.ContainsFunc(stored, isOpen) {
 		return nil
 	}
 	return c.folder.DropPlan()
@@ -198,10 +223,11 @@ func (c *command) lostKeys(validators []*validator, withAbandoned bool) (lost []
 			return nil, err
 		}
 	}
-	lacking, err := c.withoutDeposit(validators)
+	lacking, err := c.unwritten(validators)
 	if err != nil {
 		return nil, err
 	}
+	lacking, _ = c.unstaked(lacking) // mayGiveUp also has the members' word on that
 	keys, err := c.surveyed(lacking)
 	dealtHere := c.folder.DealtHere()
 	for _, k := range keys {
@@ -212,7 +238,7 @@ func (c *command) lostKeys(validators []*validator, withAbandoned bool) (lost []
 	return lost, err
 }
 
-// mayGiveUp takes a key that withoutDeposit has returned. Here a row of the store counts with no seal.
+// mayGiveUp takes a key that unwritten has returned. Here a row of the store counts with no seal.
 func (c *command) mayGiveUp(k *survey.Key, dealtHere map[manifest.Digest]bool) bool {
 	return !c.ledger.MayBeWritten(k.PublicKey) && planner.MayGiveUp(k, dealtHere[k.Generations[0].Sharing])
 }

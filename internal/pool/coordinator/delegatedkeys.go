@@ -42,8 +42,11 @@ func (p *Pool) noteOrdered(order *mandate.Create) error {
 }
 
 // mayFund reports whether the guardian has ordered a generated key, or else this folder has. A request has only its own
-// keys, and no other command has those, so that no deposit is handed out in two ways.
+// keys, and no other command has those, so that no deposit is handed out in two ways. A named batch has only its own too.
 func (c *command) mayFund(v *validator) bool {
+	if !c.isInScope(v) {
+		return false
+	}
 	if !v.ByDelegate() {
 		return c.options.request == ""
 	}
@@ -52,14 +55,23 @@ func (c *command) mayFund(v *validator) bool {
 		key.Members = first.Members
 	}
 	own := c.State().OwnPoliciesFrom(v.ValidatorID, 0)[0].Own
-	notes, err := c.notes()
-	return err == nil && notes.Ordered(c.orderDigest(key, v.Credentials, v.Gwei, own))
+	return c.hasOrdered(key, mandate.Create{Credentials: v.Credentials, Gwei: v.Gwei, Own: own})
+}
+
+func (c *command) isInScope(v *validator) bool {
+	return c.options.batch == "" || planner.InBatch(c.State().Pool, c.options.batch, v.ValidatorID)
+}
+
+// hasOrdered reports whether noteOrdered has noted a key on these terms.
+func (p *Pool) hasOrdered(key mandate.NewKey, terms mandate.Create) bool {
+	notes, err := p.notes()
+	return err == nil && notes.Ordered(p.orderDigest(key, terms.Credentials, terms.Gwei, terms.Own))
 }
 
 // checkPlanIsOurs fails if a delegated key has ordered some of the plan's validators, and not from this folder.
-func (c *command) checkPlanIsOurs() error {
-	for _, key := range c.planned {
-		if v := c.State().Validator(key.ValidatorID); v != nil && !c.mayFund(v) {
+func (c *command) checkPlanIsOurs(stored []mandate.NewKey) error {
+	for _, key := range stored {
+		if v := c.State().Validator(key.ValidatorID); v != nil && c.isInScope(v) && !c.mayFund(v) {
 			return fmt.Errorf("the delegated key %v has ordered some of the planned validators from another folder, "+
 				"so they get no deposits here. If that folder is none of yours, run `splitkey pool hot-key`", v.CreatedBy)
 		}
@@ -104,7 +116,7 @@ func (c *command) abandonedKeys(validators []*validator) (abandoned []manifest.D
 }
 
 // WithinDelegation returns the pool and the options for a plan that the folder's delegated key can order: with the
-// payee's fee recipient, and on listed operators. With an error that says why it cannot, it returns both as they are.
+// payee's fee recipient, and on listed operators. With an error that says why it cannot, it leaves no operator out.
 func (p *Pool) WithinDelegation(count int, options planner.ValidatorOptions) (*Pool, planner.ValidatorOptions, error) {
 	d, fitted := p.OwnDelegation(), options
 	if d == nil {
@@ -114,7 +126,7 @@ func (p *Pool) WithinDelegation(count int, options planner.ValidatorOptions) (*P
 	payee, _ := d.Payee(withdrawal)
 	fitted.FeeRecipient = cmp.Or(options.FeeRecipient, payee.FeeRecipient)
 	if err := cmp.Or(d.CheckTime(time.Now()), d.CheckCreation(withdrawal, fitted.OwnPolicy, count)); err != nil {
-		return p, options, err
+		return p, fitted, err
 	}
 	within := p.options
 	for id := range p.State().Operators {
@@ -175,10 +187,7 @@ func (p *Pool) CreateOnce(ctx context.Context, r Request) ([]deposit.Data, *repo
 	if err = cmp.Or(err, outcome.Err()); err != nil {
 		return nil, outcome, err
 	}
-	var messages []deposit.Message
-	for _, v := range filter(c.current(ids), func(v *validator) bool { return v.HasSeats() && c.mayFund(v) }) {
-		messages = append(messages, deposit.Message{PublicKey: v.PublicKey, Credentials: v.Credentials, Gwei: v.Gwei})
-	}
+	messages := firstDeposits(filter(c.current(ids), func(v *validator) bool { return v.Newest() != nil && !v.GivenUp && c.mayFund(v) }))
 	if len(messages) < r.Count {
 		return nil, outcome, fmt.Errorf("%d of the validators were withdrawn or given up", r.Count-len(messages))
 	}

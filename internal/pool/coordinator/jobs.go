@@ -3,12 +3,14 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/keyjob"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
@@ -48,7 +50,7 @@ func (c *command) conclude(r *keyjob.Runner, err error) (*report.Outcome, error)
 	// The cluster file comes first, since `splitkey verify` needs it to check the deposits.
 	err = errors.Join(err, unsigned, c.publish(r))
 	if c.ledger != nil {
-		err = errors.Join(err, c.ledger.Write(signed, outcome))
+		err = errors.Join(err, c.writeDeposits(signed, outcome))
 	}
 	return outcome, err
 }
@@ -80,16 +82,25 @@ func (c *command) signDeposits(jobs []*keyjob.Job) error {
 	for _, j := range filter(jobs, func(j *keyjob.Job) bool { return j.Err == nil && j.Phase == keyjob.Done }) {
 		done[j.ValidatorID], validatorIDs = j, append(validatorIDs, j.ValidatorID)
 	}
-	validators, err := c.unwritten(c.current(validatorIDs))
+	validators, err := c.unwritten(filter(c.current(validatorIDs), takesDeposit))
+	if err == nil {
+		err = c.keepReceipts(done)
+	}
 	if err != nil {
 		return err
 	}
 	isMadeNow := func(v *validator) bool { return done[v.ValidatorID].MadeNow() }
 	earlier, unseen := c.unstaked(slices.DeleteFunc(slices.Clone(validators), isMadeNow))
 	var all []*deposits.First
+	kept := c.folder.Receipts()
 	for _, v := range slices.Concat(earlier, filter(validators, isMadeNow)) {
-		if j := done[v.ValidatorID]; len(j.Holders) == len(j.Certificate.Members) && j.AllReceipts() != nil {
-			all = append(all, &deposits.First{Certificate: j.Certificate, Receipts: j.AllReceipts()})
+		j := done[v.ValidatorID]
+		receipts := j.AllReceipts()
+		if receipts == nil && kept[v.ValidatorID].Sharing == j.Certificate.Digest() {
+			receipts = kept[v.ValidatorID].Signatures
+		}
+		if len(j.Holders) == len(j.Certificate.Members) && receipts != nil {
+			all = append(all, &deposits.First{Certificate: j.Certificate, Receipts: receipts})
 		} else {
 			c.deposits[j] = nil
 		}
@@ -111,4 +122,28 @@ func (c *command) signDeposits(jobs []*keyjob.Job) error {
 		}
 	}
 	return nil
+}
+
+// keepReceipts stores the receipts of the resharings whose first deposits are left to a Request.
+func (c *command) keepReceipts(done map[manifest.Digest]*keyjob.Job) error {
+	notes, err := c.notes()
+	if err != nil {
+		return err
+	}
+	isOwed := func(v *validator) bool {
+		return v != nil && v.ByDelegate() && takesDeposit(v) && !notes.HasDeposit(v.PublicKey)
+	}
+	added := map[manifest.Digest]folder.Receipts{}
+	for id, j := range done {
+		if v := c.State().Validator(id); j.Generation > 0 && isOwed(v) && !c.mayFund(v) && j.AllReceipts() != nil {
+			added[id] = folder.Receipts{ValidatorID: id, Sharing: j.Certificate.Digest(), Signatures: j.AllReceipts()}
+		}
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	kept := c.folder.Receipts()
+	maps.DeleteFunc(kept, func(id manifest.Digest, _ folder.Receipts) bool { return !isOwed(c.State().Validator(id)) })
+	maps.Copy(kept, added)
+	return c.folder.SaveReceipts(kept)
 }

@@ -1,18 +1,29 @@
 package coordinator
 
 import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // This file says which keys are owed their first deposit.
 
-func (c *command) notes() (*folder.Notes, error) {
-	if c.folder.ReadOnly() {
-		return c.folder.NotesBy(c.State().HotKey.Key)
+func (p *Pool) notes() (*folder.Notes, error) {
+	if p.folder.ReadOnly() {
+		return p.folder.NotesBy(p.State().HotKey.Key)
 	}
-	return c.folder.Notes()
+	return p.folder.Notes()
 }
 
 func (c *command) openLedger() error {
@@ -26,18 +37,22 @@ func (c *command) openLedger() error {
 	return err
 }
 
+func takesDeposit(v *validator) bool { return v.HasSeats() && v.CheckFirstDeposit() == nil }
+
 // withoutDeposit returns those of some validators of whose first deposit neither the folder nor the chain knows.
 // If the beacon node cannot tell, the keys stay in the list, and signDeposits then marks them as perhaps sent.
 func (c *command) withoutDeposit(validators []*validator) ([]*validator, error) {
-	unwritten, err := c.unwritten(validators)
+	unwritten, err := c.unwritten(filter(validators, func(v *validator) bool {
+		return takesDeposit(v) && !planner.IsNeverCertified(c.keys[v.ValidatorID])
+	}))
 	unstaked, _ := c.unstaked(unwritten)
 	return unstaked, err
 }
 
-// unwritten returns those of some validators that may get a first deposit, and whose deposit we have not written.
+// unwritten returns those of some validators that are generated keys, and whose deposit we have not written.
 // It reads the files of deposits only if the notes leave that open.
 func (c *command) unwritten(validators []*validator) ([]*validator, error) {
-	validators = filter(validators, func(v *validator) bool { return v.HasSeats() && v.CheckFirstDeposit() == nil })
+	validators = filter(validators, func(v *validator) bool { return v.HasSeats() && !v.Imported() })
 	if len(validators) == 0 {
 		return nil, nil
 	}
@@ -87,4 +102,47 @@ func (c *command) unregistered(validators []*validator) ([]*validator, error) {
 	}
 	onChain, err := c.OnChain(c.ctx, keysOf(validators))
 	return filter(validators, func(v *validator) bool { return onChain[v.PublicKey].Status == "" }), err
+}
+
+// writeDeposits gives each order its own files. An order is the command's plan or request, or else one mandate to create.
+func (c *command) writeDeposits(signed []deposits.Signed, outcome *report.Outcome) error {
+	orders := map[manifest.Digest]int{}
+	for _, key := range c.planned {
+		orders[key.ValidatorID] = math.MaxInt
+	}
+	if c.options.request == "" && slices.ContainsFunc(signed, func(s deposits.Signed) bool { return orders[s.ValidatorID] == 0 }) {
+		mandates, err := c.log.Mandates()
+		if err != nil {
+			return err
+		}
+		for i, m := range filter(mandates, func(m *mandate.Mandate) bool { return m.Create != nil }) {
+			for _, key := range m.Create.Keys { // the first counts, since one that exchanges a member may span orders
+				orders[key.ValidatorID] = cmp.Or(orders[key.ValidatorID], i+1)
+			}
+		}
+	}
+	for i := range signed {
+		signed[i].Order = orders[signed[i].ValidatorID]
+	}
+	return c.ledger.Write(signed, c.recipient(), outcome)
+}
+
+func (c *command) recipient() deposits.Recipient {
+	fundable := sync.OnceValue(func() map[tbls.PublicKey]bool {
+		keys := map[tbls.PublicKey]bool{}
+		for v := range c.State().Validators() {
+			keys[v.PublicKey] = keys[v.PublicKey] || c.mayFund(v)
+		}
+		return keys
+	})
+	return deposits.Recipient{Batch: c.options.batch, Gets: func(keys []tbls.PublicKey) bool {
+		return slices.ContainsFunc(keys, func(key tbls.PublicKey) bool { return fundable()[key] })
+	}}
+}
+
+func firstDeposits(validators []*validator) (messages []deposit.Message) {
+	for _, v := range validators {
+		messages = append(messages, deposit.Message{PublicKey: v.PublicKey, Credentials: v.Credentials, Gwei: v.Gwei})
+	}
+	return messages
 }

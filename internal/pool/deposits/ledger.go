@@ -8,7 +8,10 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -24,6 +27,7 @@ import (
 const (
 	freshFile     = "deposit_data.json"
 	recoveredFile = "perhaps_sent_already.json"
+	nameFile      = "batch.txt" // beside a file that `pool create --batch` has written
 )
 
 // Ledger knows which first deposits were written. It goes by the folder's own files beside the store, since the store
@@ -35,8 +39,8 @@ type Ledger struct {
 	rows    map[tbls.PublicKey]int  // the store's batch of each key, which anybody may have put there
 	inFiles map[tbls.PublicKey]bool // of the files that were read
 	found   []batch                 // those that the store does not know
-	numbers []int                   // of the batches that have folders
-	latest  batch                   // the latest that it knew, when it was read
+	files   []batch                 // all, with no keys
+	written int                     // how many of those this ledger has written
 	last    int                     // the highest number in use
 }
 
@@ -65,19 +69,19 @@ func OpenLedger(f *folder.Folder, notes *folder.Notes) (*Ledger, error) {
 		if err != nil || number < 1 {
 			continue
 		}
-		l.numbers = append(l.numbers, number)
 		for _, path := range manifest.Files(f.Path(folder.DepositsDir, entry.Name())) {
 			if err := l.load(batch{number: number, path: path}, known[number]); err != nil {
 				return nil, err
 			}
 		}
 	}
+	slices.SortStableFunc(l.files, func(a, b batch) int { return a.number - b.number })
 	return l, nil
 }
 
 // load takes note of a file. Only the file of a batch that the store knows may be damaged.
 func (l *Ledger) load(b batch, isKnown bool) error {
-	l.last = max(l.last, b.number)
+	l.last, l.files = max(l.last, b.number), append(l.files, b)
 	var deposits []deposit.Data
 	var err error
 	if !isKnown || !l.knowsAllOf(b.path) {
@@ -94,8 +98,6 @@ func (l *Ledger) load(b batch, isKnown bool) error {
 	}
 	if !isKnown || len(b.keys) > 0 {
 		l.found = append(l.found, b)
-	} else if b.number > l.latest.number {
-		l.latest = b
 	}
 	return nil
 }
@@ -141,67 +143,97 @@ func (l *Ledger) Written(key tbls.PublicKey) bool { return l.inFiles[key] || l.n
 // MayBeWritten also counts a row of the store with no seal, which may be from an earlier hot key, or be false.
 func (l *Ledger) MayBeWritten(key tbls.PublicKey) bool { return l.Written(key) || l.rows[key] != 0 }
 
-// Earlier returns the path of the latest file of deposits that the store knew when it was read, or "".
-// No outcome names that file again, though its command may have been killed before it said a word.
-func (l *Ledger) Earlier() string { return l.latest.path }
-
 // Signed is a first deposit that the members have signed.
 type Signed struct {
 	deposit.Data
 	ValidatorID  manifest.Digest
 	FirstSharing manifest.Digest
+	Order        int  // the same for the validators of one order, and higher for a later one
 	MadeNow      bool // this command has made the key, so its deposit cannot have been sent
 	Unstaked     bool // a beacon node has just shown that the chain has no deposit of the key
 }
 
-// Write writes deposits, and names the files in the outcome. No batch is ever extended or written again, because its
-// deposits could then be sent to the launchpad twice.
-func (l *Ledger) Write(signed []Signed, outcome *report.Outcome) (err error) {
+// Write writes each order's deposits into files of their own, and names the files in the outcome. No file is ever extended
+// or written again, because its deposits could then be sent to the launchpad twice.
+func (l *Ledger) Write(signed []Signed, to Recipient, outcome *report.Outcome) error {
 	// Nobody may have heard yet of the batches that the store did not know.
-	for len(l.found) > 0 {
-		if err := l.notes.AddDeposits(l.found[0].number, l.found[0].keys); err != nil {
+	for ; len(l.found) > 0; l.found = l.found[1:] {
+		b := l.found[0]
+		if err := l.notes.AddDeposits(b.number, b.keys); err != nil {
 			return err
 		}
-		outcome.Recovered, l.found = append(outcome.Recovered, l.found[0].path), l.found[1:]
+		if len(b.keys) == 0 || to.Gets(b.keys) {
+			outcome.Recovered = append(outcome.Recovered, b.path)
+		}
 	}
 	if len(signed) == 0 {
 		return nil
 	}
 	dealtHere := l.folder.DealtHere()
-	var ours, others []*Signed
+	byOrder := map[int][]*Signed{}
 	var sharings []manifest.Digest
-	for i := range signed {
-		s := &signed[i]
-		sharings = append(sharings, s.FirstSharing)
+	for i, s := range signed {
+		byOrder[s.Order], sharings = append(byOrder[s.Order], &signed[i]), append(sharings, s.FirstSharing)
+	}
+	for _, order := range slices.Sorted(maps.Keys(byOrder)) {
+		if err := l.writeOrder(byOrder[order], to.Batch, dealtHere, outcome); err != nil {
+			return err
+		}
+	}
+	return l.folder.UpdateDealtHere(nil, sharings)
+}
+
+// Recipient is the command that deposits are handed to.
+type Recipient struct {
+	Batch string // the name that it was given, if any
+	// Gets reports whether a file with these keys is for that command.
+	Gets func([]tbls.PublicKey) bool
+}
+
+func (l *Ledger) writeOrder(signed []*Signed, batchName string, dealtHere map[manifest.Digest]bool, outcome *report.Outcome) error {
+	var ours, others []*Signed
+	var resumed bool
+	for _, s := range signed {
 		if s.MadeNow || s.Unstaked && l.notes.Planned(s.ValidatorID) && dealtHere[s.FirstSharing] {
-			ours = append(ours, s)
-			outcome.Resumed = outcome.Resumed || !s.MadeNow
+			ours, resumed = append(ours, s), resumed || !s.MadeNow
 		} else {
 			others = append(others, s) // the copy that planned or dealt it may have written this deposit too
 		}
 	}
 	if len(ours) > 0 {
-		if outcome.Deposits, err = l.writeBatch(freshFile, ours); err != nil {
-			return err
+		path, err := l.writeBatch(freshFile, batchName, ours)
+		if path != "" {
+			outcome.AddDeposits(path, resumed)
 		}
-	}
-	if len(others) > 0 {
-		path, err := l.writeBatch(recoveredFile, others)
 		if err != nil {
 			return err
 		}
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	path, err := l.writeBatch(recoveredFile, batchName, others)
+	if err == nil {
 		outcome.Recovered = append(outcome.Recovered, path)
 	}
-	return l.folder.UpdateDealtHere(nil, sharings)
+	return err
 }
 
-func (l *Ledger) writeBatch(name string, deposits []*Signed) (path string, _ error) {
+func (l *Ledger) writeBatch(name, batchName string, deposits []*Signed) (path string, err error) {
 	l.last++
-	l.numbers = append(l.numbers, l.last)
 	path = l.folder.Path(folder.DepositsDir, strconv.Itoa(l.last), name)
+	if batchName != "" {
+		err = disk.Save(namePath(path), []byte(batchName+"\n"))
+	} else {
+		err = os.RemoveAll(namePath(path)) // a killed command may have left one
+	}
+	if err != nil {
+		return "", err
+	}
 	if err := disk.SaveFrom(path, func(to *bufio.Writer) error { return writeList(to, deposits) }); err != nil {
 		return "", err
 	}
+	l.files, l.written = append(l.files, batch{number: l.last, path: path}), l.written+1
 	keys, validatorIDs := make([]tbls.PublicKey, len(deposits)), make([]manifest.Digest, len(deposits))
 	for i, d := range deposits {
 		keys[i], validatorIDs[i] = d.PublicKey, d.ValidatorID
@@ -223,3 +255,5 @@ func writeList(to *bufio.Writer, deposits []*Signed) error {
 	_, err := to.WriteString("\n]\n")
 	return err
 }
+
+func namePath(depositsPath string) string { return filepath.Join(filepath.Dir(depositsPath), nameFile) }

@@ -2,47 +2,91 @@ package deposits
 
 import (
 	"fmt"
+	"os"
 	"slices"
-	"strconv"
 
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
-// Find reads first deposits back from the folder's files, in the order of their messages. It takes only those that
-// verify, since anybody may have edited a file.
-func (l *Ledger) Find(messages []deposit.Message) ([]deposit.Data, error) {
-	found, missing := make([]deposit.Data, len(messages)), map[deposit.Message]int{}
-	for i, message := range messages {
-		missing[message] = i
+// KeysIn reads a file of deposits.
+func KeysIn(path string) (keys []tbls.PublicKey, _ error) {
+	all, err := readDeposits(path)
+	for _, d := range all {
+		keys = append(keys, d.PublicKey)
 	}
-	version := l.folder.Definition.Network.GenesisForkVersion
-	for number := l.last; number > 0 && len(missing) > 0; number = l.batchBefore(number) {
-		for _, path := range manifest.Files(l.folder.Path(folder.DepositsDir, strconv.Itoa(number))) {
-			deposits, _ := readDeposits(path) // a damaged file matters only if a deposit stays missing
-			for _, d := range deposits {
-				if i, wanted := missing[d.Message]; wanted && d.GenesisForkVersion == version && d.Verify() == nil {
-					found[i] = d
-					delete(missing, d.Message)
-				}
+	return keys, err
+}
+
+// Earlier returns the path of the latest file of an earlier command that a recipient with no batch name gets, or "".
+// A named batch's file counts only if there is no other. That command may have been killed before it said a word.
+func (l *Ledger) Earlier(to Recipient) string {
+	for _, ofBatch := range []bool{false, true} {
+		for _, b := range slices.Backward(l.files[:len(l.files)-l.written]) {
+			if _, unnamed := os.Stat(namePath(b.path)); ofBatch != (unnamed == nil) {
+				continue
+			}
+			if keys, err := KeysIn(b.path); err != nil || to.Gets(keys) {
+				return b.path
 			}
 		}
 	}
-	if at := slices.IndexFunc(found, func(d deposit.Data) bool { return d.PublicKey == tbls.PublicKey{} }); at >= 0 {
-		return nil, fmt.Errorf("%s lacks the deposit of %v. It may have been handed out before, so it is not written again",
-			l.folder.Path(folder.DepositsDir), messages[at].PublicKey)
-	}
-	return found, nil
+	return ""
 }
 
-// batchBefore returns the highest number under this one that has a folder, or zero.
-func (l *Ledger) batchBefore(number int) (before int) {
-	for _, other := range l.numbers {
-		if other < number {
-			before = max(before, other)
+// File is a file that has some of the deposits that were looked for.
+type File struct {
+	Path   string
+	Found  []deposit.Data
+	Others int // how many further deposits it has. v0.3.0 could put several orders into one file
+}
+
+// Locate looks for first deposits in the folder's own files, and returns those files oldest first. The store's numbers
+// would not do, since each folder that shares it numbers its own files. It takes only deposits that verify, since
+// anybody may have edited a file.
+func (l *Ledger) Locate(messages []deposit.Message) (files []File) {
+	missing := map[deposit.Message]bool{}
+	for _, message := range messages {
+		missing[message] = true
+	}
+	version := l.folder.Definition.Network.GenesisForkVersion
+	for i := len(l.files) - 1; i >= 0 && len(missing) > 0; i-- {
+		file := File{Path: l.files[i].path}
+		all, _ := readDeposits(file.Path) // a damaged file matters only if a deposit stays missing
+		isValid := make([]bool, len(all))
+		fanout.Cores(len(all), func(i int) {
+			isValid[i] = missing[all[i].Message] && all[i].GenesisForkVersion == version && all[i].Verify() == nil
+		})
+		for i, d := range all {
+			if isValid[i] && missing[d.Message] {
+				file.Found = append(file.Found, d)
+				delete(missing, d.Message)
+			}
+		}
+		if file.Others = len(all) - len(file.Found); len(file.Found) > 0 {
+			files = slices.Insert(files, 0, file)
 		}
 	}
-	return before
+	return files
+}
+
+// Find is Locate for all of some deposits, which it returns in the order of their messages.
+func (l *Ledger) Find(messages []deposit.Message) (found []deposit.Data, _ error) {
+	byMessage := map[deposit.Message]deposit.Data{}
+	for _, file := range l.Locate(messages) {
+		for _, d := range file.Found {
+			byMessage[d.Message] = d
+		}
+	}
+	for _, message := range messages {
+		d, isFound := byMessage[message]
+		if !isFound {
+			return nil, fmt.Errorf("%s lacks the deposit of %v. It may have been handed out before, so it is not written again",
+				l.folder.Path(folder.DepositsDir), message.PublicKey)
+		}
+		found = append(found, d)
+	}
+	return found, nil
 }

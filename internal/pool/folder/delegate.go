@@ -36,18 +36,6 @@ func (f *Folder) DelegatedKey(public manifest.Key) (ed25519.PrivateKey, error) {
 	return key, err
 }
 
-// AddOrders notes what this folder's delegated key is about to order: validator ids, which then count as Planned,
-// and digests of their terms.
-func (n *Notes) AddOrders(digests []manifest.Digest) error {
-	for _, digest := range digests {
-		n.plans[digest] = true
-	}
-	return n.save()
-}
-
-// Ordered reports whether AddOrders has noted a digest.
-func (n *Notes) Ordered(digest manifest.Digest) bool { return n.plans[digest] }
-
 // JobsSecret returns the secret in a vault, which it makes if there is none. The API encrypts its jobs with that.
 func JobsSecret(path string, password vault.Password, cost vault.Cost) ([]byte, error) {
 	key, err := keepKey(newKey(), path, jobsKind, password, cost)

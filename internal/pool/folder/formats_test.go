@@ -12,6 +12,8 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, evidenceFormat, samples.Fill[evidenceFile]())
 	samples.CheckText(t, dealtHereFormat, samples.Fill[dealtHere]())
 	samples.CheckText(t, dealtImportsFormat, samples.Fill[dealtImports]())
+	samples.CheckText(t, orderedFormat, samples.Fill[orderedHere]())
+	samples.CheckText(t, receiptsFormat, samples.Fill[keptReceipts]())
 	samples.CheckFilled(t, sealFormat)
 	samples.CheckFilled(t, customersFormat)
 	samples.CheckFilled(t, openClaimsFormat)

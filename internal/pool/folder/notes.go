@@ -37,7 +37,8 @@ type Notes struct {
 	prefixes []uint32         // of those; they fit into a processor's cache
 	erasures map[manifest.Digest]bool
 	plans    map[manifest.Digest]bool
-	stored   manifest.Digest // of the seal in the store, if the key below has signed that
+	ordered  map[manifest.Digest]bool // nil until Ordered has read the folder's file
+	stored   manifest.Digest          // of the seal in the store, if the key below has signed that
 	by       manifest.Key
 }
 

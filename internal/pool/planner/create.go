@@ -106,6 +106,17 @@ func MayGiveUp(k *survey.Key, dealtHere bool) bool {
 	}
 	holders, shareless := k.Holders(0)
 	answers := holders + shareless
+	isHalted := k.Halted && answers >= survey.Threshold(k.Members())
 	isShort := answers < len(k.Members()) && answers >= survey.Threshold(k.Members())
-	return shareless > cluster.Tolerated(len(k.Members())) || isShort && dealtHere
+	return shareless > cluster.Tolerated(len(k.Members())) || (isShort || isHalted) && dealtHere || IsNeverCertified(k)
+}
+
+// IsNeverCertified reports whether the migration has caught a new key before its certificate, by the word of all its
+// members. Nobody can make that certificate any more, and no deposit is signed without it. The survey may be nil.
+func IsNeverCertified(k *survey.Key) bool {
+	if k == nil || k.Last() > 0 || !k.Newest().OfOldLog() || k.Certificate(0) != nil {
+		return false
+	}
+	holders, shareless := k.Holders(0)
+	return holders+shareless == len(k.Members())
 }

@@ -24,16 +24,36 @@ type Outcome struct {
 	LeftOut map[string]int // in how many of those that are done a member has got no share unasked, by its name
 	Epoch   duty.Epoch     // the epoch by which all of the changes are in effect
 
-	Deposits  string   // the path of the new deposit data, if there is any
-	Recovered []string // the paths of deposit data that an earlier command may have given out already
-	Resumed   bool     // an earlier command made some of the validators in Deposits
-	Repeated  bool     // the log allowed some of the top-ups in Deposits before this command
-	NoDeposit int      // how many of those that are done were reshared, and still have no deposit here
+	Deposits  string        // the path of the new deposit data, if there is any
+	OfEarlier []DepositFile // the new deposit data of earlier orders, if the command has finished several
+	Recovered []string      // the paths of deposit data that an earlier command may have given out already
+	Resumed   bool          // an earlier command made some of the validators in Deposits
+	Repeated  bool          // the log allowed some of the top-ups in Deposits before this command
+	NoDeposit int           // how many of those that are done were reshared, and still have no deposit here
 
 	Unchanged int     // how many of those that are done were imported before, and have got no new doppelganger check
 	MaySign   MaySign // of the imports that failed
 
 	InOtherPool map[tbls.PublicKey]bool // those keys of a stop that another pool has claimed, and may sign for
+}
+
+// DepositFile is the new deposit data of one order.
+type DepositFile struct {
+	Path    string
+	Resumed bool // an earlier command made some of its validators
+}
+
+// AddDeposits names the file of an order that is later than any which the outcome has.
+func (o *Outcome) AddDeposits(path string, resumed bool) {
+	o.OfEarlier, o.Deposits, o.Resumed = o.DepositFiles(), path, resumed
+}
+
+// DepositFiles returns all of the new deposit data, by order.
+func (o *Outcome) DepositFiles() []DepositFile {
+	if o.Deposits == "" {
+		return nil
+	}
+	return append(slices.Clip(o.OfEarlier), DepositFile{o.Deposits, o.Resumed})
 }
 
 // Blame is what one operator did wrong during a command.
@@ -100,7 +120,7 @@ func (o *Outcome) Err() error {
 // String lists the failures and who is to blame.
 func (o *Outcome) String() string {
 	var b strings.Builder
-	if o.Resumed && o.Deposits != "" {
+	if slices.ContainsFunc(o.DepositFiles(), func(f DepositFile) bool { return f.Resumed }) {
 		b.WriteString("An earlier command began some of these. If this folder was copied, " +
 			"or restored from a backup, their deposits may have been sent already.\n")
 	}

@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
@@ -24,6 +26,10 @@ const (
 	Dir = "requests"
 	// TransactionsFile lists all of a set's transactions, in order.
 	TransactionsFile = "transactions.json"
+	// Withdrawals is the kind of a set of partial withdrawals.
+	Withdrawals = "withdraw"
+
+	draftSuffix = ".new" // of a set's folder, until it is whole
 
 	// A Safe's batch is one transaction, which may have 2^24 gas and 128 KiB. A call takes up to 130,000 gas, and a key's
 	// registration twice that.
@@ -63,8 +69,10 @@ func Write(poolDir, kind string, chainID uint64, all []Request) (Written, error)
 	w := Written{Dir: filepath.Join(poolDir, Dir, fmt.Sprintf("%s-%x", kind, hash[:6])), Addresses: addresses, Batches: len(batches)}
 	if _, err := os.Stat(w.Dir); err == nil {
 		w.Again = true
+	} else if err := checkInNoOtherSet(poolDir, kind, transactions); err != nil {
+		return w, err
 	}
-	draft := w.Dir + ".new"
+	draft := w.Dir + draftSuffix
 	err := errors.Join(os.RemoveAll(draft), os.MkdirAll(draft, 0o700))
 	for i := 0; i < len(batches) && err == nil; i++ {
 		name := fmt.Sprintf("safe-%0*d-%v.json", len(strconv.Itoa(len(batches))), i+1, batches[i][0].From)
@@ -78,6 +86,43 @@ func Write(poolDir, kind string, chainID uint64, all []Request) (Written, error)
 		return w, err
 	}
 	return w, os.Rename(draft, w.Dir)
+}
+
+// ErrWrittenBefore says that another set has one of the same withdrawals.
+var ErrWrittenBefore = errors.New("if that set was sent and you want to take more, or if you will never send it, " +
+	"move its folder out of " + Dir + "/ and run this again")
+
+// checkInNoOtherSet fails if another set takes the same amount from one of the same validators. The same command gives
+// another set once a validator has come or gone. Any other kind of request does nothing the second time.
+func checkInNoOtherSet(poolDir, kind string, transactions []Transaction) error {
+	if kind != Withdrawals {
+		return nil
+	}
+	asked := map[string]bool{}
+	for _, t := range transactions {
+		asked[string(t.Data)] = true
+	}
+	sets, _ := os.ReadDir(filepath.Join(poolDir, Dir)) // there is none before the first request
+	for _, set := range sets {
+		path := filepath.Join(poolDir, Dir, set.Name(), TransactionsFile)
+		if _, missing := os.Stat(path); missing != nil || !strings.HasPrefix(set.Name(), kind+"-") || filepath.Ext(set.Name()) == draftSuffix {
+			continue
+		}
+		text, err := typed.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		earlier, err := typed.JSONList[Transaction](text)
+		if err != nil {
+			return fmt.Errorf("%s is damaged; move its folder away if you will not send it: %w", path, err)
+		}
+		for _, t := range earlier {
+			if asked[string(t.Data)] {
+				return fmt.Errorf("nothing was written, since %s has one of these already (%s): %w", path, t.What, ErrWrittenBefore)
+			}
+		}
+	}
+	return nil
 }
 
 func encode(value any) []byte {

@@ -1,0 +1,50 @@
+package folder
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+const orderedFile = "ordered-here.json"
+
+var orderedFormat = codec.Define[orderedHere]("keys ordered here", 1) // `ordered-here.json`
+
+// orderedHere is the folder's own copy of what its delegated keys have ordered. The store's copy, which other folders
+// share, is lost with the store or with the hot key that has sealed it.
+type orderedHere struct {
+	Orders  []manifest.Digest `codec:"1,orders"` // for each validator, its id, and a digest of its terms and members
+	Unknown codec.Unknown
+}
+
+// orderedHere takes a damaged file for an empty one: the folder then funds fewer keys, and never a thief's.
+func (f *Folder) orderedHere() map[manifest.Digest]bool {
+	file, err := manifest.Load(f.Path(orderedFile), orderedFormat)
+	if err != nil {
+		return map[manifest.Digest]bool{}
+	}
+	return setOf(file.Orders)
+}
+
+// AddOrders notes what this folder's delegated key is about to order: validator ids, which then count as Planned,
+// and digests of their terms.
+func (n *Notes) AddOrders(digests []manifest.Digest) error {
+	n.ordered = n.folder.orderedHere()
+	for _, digest := range digests {
+		n.plans[digest], n.ordered[digest] = true, true
+	}
+	file := orderedHere{Orders: slices.Collect(maps.Keys(n.ordered))}
+	return cmp.Or(disk.Save(n.folder.Path(orderedFile), orderedFormat.EncodeText(&file)), n.save())
+}
+
+// Ordered reports whether AddOrders has noted a digest.
+func (n *Notes) Ordered(digest manifest.Digest) bool {
+	if n.ordered == nil {
+		n.ordered = n.folder.orderedHere()
+	}
+	return n.plans[digest] || n.ordered[digest]
+}
