@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 const aboutWithdrawalAddresses = `WARNING: A withdrawal address must be able to call the contract of EIP-7002.
@@ -81,17 +82,20 @@ The chain must know each validator, and must show it with the address of its fir
 			return cli.Usage.Errorf("give an --amount above zero")
 		}
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			deposits, outcome, err := p.TopUp(ctx, *keys, uint64(*ether)*deposit.GweiPerEther)
-			isCapped := func(d deposit.Data) bool { return d.Credentials[0] == deposit.Execution }
-			if slices.ContainsFunc(deposits, isCapped) {
-				cmd.PrintErrf("WARNING: A validator with credentials of type 0x01 stakes %d ETH at most. "+
-					"The chain pays the rest out to its withdrawal address.\n", deposit.EtherToActivate)
-			}
-			return p.report(outcome, err, func(validators string) {
-				cli.Say(cmd, "Signed a further %d ETH each for %s.", *ether, validators)
-			}, "No validator is left to top up.")
+			return p.reportTopUps(p.TopUp(ctx, *keys, uint64(*ether)*deposit.GweiPerEther))
 		})
 	}
 	cli.Returns[outcomeResult](cmd)
 	return cmd
+}
+
+func (p openPool) reportTopUps(deposits []deposit.Data, outcome *report.Outcome, err error) error {
+	isCapped := func(d deposit.Data) bool { return d.Credentials[0] == deposit.Execution }
+	if slices.ContainsFunc(deposits, isCapped) {
+		p.cmd.PrintErrf("WARNING: A validator with credentials of type 0x01 stakes %d ETH at most. "+
+			"The chain pays the rest out to its withdrawal address.\n", deposit.EtherToActivate)
+	}
+	return p.report(outcome, err, func(validators string) {
+		cli.Say(p.cmd, "Signed a further %d ETH each for %s.", deposits[0].Gwei/deposit.GweiPerEther, validators)
+	}, "No validator is left to top up.")
 }

@@ -210,6 +210,9 @@ A file is stale once another mandate has entered the log since its draft. Then r
 
 func (p openPool) apply(ctx context.Context, file *mandatefile.File) error {
 	mandates := file.Mandates
+	if len(mandates[0].TopUp) > 0 {
+		return p.reportTopUps(p.ApplyTopUps(ctx, file))
+	}
 	if err := p.Apply(ctx, file); err != nil {
 		return err
 	}
@@ -228,15 +231,12 @@ func (p openPool) apply(ctx context.Context, file *mandatefile.File) error {
 			"It needs no guardian now.")
 		return nil
 	}
-	if len(mandates[0].TopUp) > 0 {
-		cli.Say(p.cmd, "To get the deposits, run `splitkey pool top-up` again. It needs no guardian now.")
-	}
 	if mandates[0].Vouch != nil {
 		sayVouched(p.cmd, p.State().Vouched)
 	}
-	if !coordinator.OpensMoves(mandates) && mandates[0].OpenLane == nil && len(mandates[0].Retire) == 0 {
+	if !coordinator.OpensMoves(mandates) && mandates[0].OpenLane == nil {
 		p.sayWaiting(p.Waiting())
 		return nil
 	}
-	return p.reportResumed(p.ResumeOrdered(ctx))
+	return p.reportResumed(p.ResumeOrdered(ctx, mandates...))
 }

@@ -199,6 +199,7 @@ func barCommand(o *poolOptions) *cobra.Command {
 		Short: "Give operators no new seats, or with --lift allow them again",
 		Long: `A barred operator keeps its seats. "pool replace" takes its seats away.
 Moves that are mandated and not dealt yet get another member in its place, where one fits.
+Those of a delegated key are withdrawn, and a repeat of their command or job orders them again.
 A bar, and lifting it, each take a mandate and no delay. A proved cheat is barred without this command.`,
 		Example: "  splitkey pool bar dave --guardian /media/usb/guardian.vault",
 		Args:    cli.WithUsage(cobra.MinimumNArgs(1)),

@@ -117,7 +117,7 @@ Of a validator that has left the pool, only the customer is applied.
 		}
 		o.readOnly = *dryRun
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			result, err := p.compareSettings(ctx, args[0], from.Customers)
+			result, err := p.compareSettings(ctx, args[0], from)
 			if err != nil || *dryRun {
 				return err
 			}
@@ -133,7 +133,7 @@ Of a validator that has left the pool, only the customer is applied.
 }
 
 // compareSettings prints how a file differs from the pool, and makes that the command's result.
-func (p openPool) compareSettings(ctx context.Context, path string, customersFrom *duty.Epoch) (*differenceResult, error) {
+func (p openPool) compareSettings(ctx context.Context, path string, from coordinator.SettingsEpochs) (*differenceResult, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, cli.BadInput.Wrap(err)
@@ -144,6 +144,9 @@ func (p openPool) compareSettings(ctx context.Context, path string, customersFro
 		p.cmd.PrintErrln("WARNING: the present hot key has not signed the store's customers, so the file's replace them.")
 	} else if err != nil {
 		return nil, err
+	}
+	if from.Policies != 0 {
+		settings.Since(rows, p.State(), from.Policies)
 	}
 	d, err := settings.Compare(file, rows)
 	if err != nil {
@@ -159,8 +162,8 @@ func (p openPool) compareSettings(ctx context.Context, path string, customersFro
 			path, cli.Counted(len(d.Problems), "problem"), listProblems(d.Problems))
 	}
 	p.printChanges(d)
-	if customersFrom != nil {
-		err = p.checkCustomersFrom(d, *customersFrom)
+	if from.Customers != nil {
+		err = p.checkCustomersFrom(d, *from.Customers)
 	}
 	return result, err
 }

@@ -36,10 +36,28 @@ func JSON(text []byte, into any) error {
 	return fmt.Errorf("line %d is not JSON", line)
 }
 
+// hasOnlyData reports whether an object has the field "data" once, and otherwise only what the Beacon API adds to it.
+func hasOnlyData(object []byte) bool {
+	allowed := map[json.Token]bool{"data": true, "version": true, "finalized": true, "execution_optimistic": true}
+	fields := json.NewDecoder(bytes.NewReader(object))
+	_, _ = fields.Token() // the opening brace
+	for fields.More() {
+		name, err := fields.Token()
+		if err != nil || !allowed[name] || fields.Decode(new(json.RawMessage)) != nil {
+			return false
+		}
+		delete(allowed, name)
+	}
+	return true
+}
+
 // JSONList reads a list, or a single item, as other tools save one. Either may lie under "data", as in an API's answer.
 func JSONList[T any](text []byte) (list []T, err error) {
 	var answer struct{ Data json.RawMessage }
 	if json.Unmarshal(text, &answer) == nil && answer.Data != nil {
+		if !hasOnlyData(text) {
+			return nil, errors.New(`it has further fields beside "data", which another program might read in its place`)
+		}
 		text = answer.Data
 	}
 	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {

@@ -51,6 +51,7 @@ func TestJSONErrorsNameTheCause(t *testing.T) {
 	for text, want := range map[string]string{
 		" ": "empty", `[{"name":`: "cut short", "[\n\nx]": "line 3 is not", "{}\n{}": "follows its JSON in line 2",
 		`{"name":1}`: "Name cannot be a JSON number", "7": "the whole of it",
+		`{"name":"b","data":[]}`: "further fields", `{"data":[],"Data":[]}`: "further fields", `{"data":[],"data":[]}`: "further fields",
 	} {
 		if _, err := JSONList[item]([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", text, err, want)

@@ -34,6 +34,8 @@ type File struct {
 	Exits *ExitUse `codec:"100,exits"`
 	// Discarded has a validator id of each plan that `pool discard` gives up along with the mandates.
 	Discarded []manifest.Digest `codec:"101,discarded_plans"`
+	// RevokesSome says that a revocation is meant to leave other delegations in force.
+	RevokesSome bool `codec:"102,revokes_some"`
 	// DeadEnd comes with an opening. The guardian signs it too, and `pool apply` puts it into the epilogue.
 	DeadEnd *poollog.Decided `codec:"110,dead_end"`
 	Unknown codec.Unknown

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 // Apply puts in force mandates that were signed on other machines. It passes over those that are in force already.
@@ -28,7 +31,13 @@ func (p *Pool) Apply(ctx context.Context, signed *mandatefile.File) error {
 	if err == nil {
 		err = c.dropPlansOf(signed.Discarded)
 	}
-	return c.complete(signed.Mandates, err)
+	if err := c.complete(signed.Mandates, err); err != nil {
+		return err
+	}
+	if len(signed.Mandates) > 0 && len(signed.Mandates[0].Revoke) > 0 && !signed.RevokesSome {
+		return p.checkAllRevoked()
+	}
+	return nil
 }
 
 // enactRest is enact for those of a file's mandates that the log lacks.
@@ -63,4 +72,29 @@ func (p *Pool) loggedMandates() (map[manifest.Digest]bool, error) {
 		logged[m.Digest()] = true
 	}
 	return logged, err
+}
+
+// withoutGuardian returns the pool for a command that must sign no mandate.
+func (p *Pool) withoutGuardian() *Pool {
+	options := p.options
+	options.signsNothing = true
+	return p.With(options)
+}
+
+// ApplyTopUps is Apply for the mandates of TopUp, and then does the rest of that.
+func (p *Pool) ApplyTopUps(ctx context.Context, signed *mandatefile.File) ([]deposit.Data, *report.Outcome, error) {
+	if err := p.Apply(ctx, signed); err != nil {
+		return nil, nil, err
+	}
+	var keys []tbls.PublicKey
+	for _, m := range signed.Mandates {
+		for _, topUp := range m.TopUp {
+			keys = append(keys, topUp.Key.BLS)
+		}
+	}
+	var sent []mandate.Mandate
+	if len(p.last.mandates) == len(signed.Mandates) {
+		sent = signed.Mandates
+	}
+	return p.withoutGuardian().topUp(ctx, keys, signed.Mandates[0].TopUp[0].Gwei, sent)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -76,9 +77,10 @@ func (p *Pool) wholeBatch(name string) ([]NewValidator, error) {
 		isListed[v.ID] = true
 	}
 	isMissing := func(id manifest.Digest) bool { return !isListed[id] && planner.InBatch(p.State().Pool, name, id) }
-	mandates, err := p.log.Mandates()
-	if err != nil || !slices.ContainsFunc(mandates, func(m *mandate.Mandate) bool {
-		return m.Create != nil && slices.ContainsFunc(m.Create.Keys, func(key mandate.NewKey) bool { return isMissing(key.ValidatorID) })
+	records, err := p.log.Records(p.State())
+	if err != nil || !slices.ContainsFunc(records, func(r lane.Record) bool { // this spares most calls a fold of the log
+		entry, err := poolstate.ReadEntry(p.State().Lane, r.Body)
+		return err == nil && slices.ContainsFunc(newKeysIn(entry), func(key mandate.NewKey) bool { return isMissing(key.ValidatorID) })
 	}) {
 		return batch, err
 	}
@@ -98,7 +100,7 @@ func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
 			continue
 		}
 		m := cmp.Or(event.Entry.Mandate, new(mandate.Mandate))
-		for _, key := range cmp.Or(m.Create, new(mandate.Create)).Keys {
+		for _, key := range newKeysIn(event.Entry) {
 			if !planner.InBatch(p.State().Pool, name, key.ValidatorID) {
 				continue
 			}
@@ -111,7 +113,7 @@ func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
 			}
 		}
 		for _, id := range m.Withdraw {
-			if at, isKnown := places[id]; isKnown {
+			if at, isKnown := places[id]; isKnown && !slices.ContainsFunc(all[at].Members, event.After.Placement.Barred) { // see planner.Bars
 				all[at].isDropped, all[at].isGivenUp = false, true
 			}
 		}
@@ -121,6 +123,13 @@ func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
 		}
 	}
 	return all, nil
+}
+
+func newKeysIn(entry *poolstate.Entry) []mandate.NewKey {
+	if entry.Mandate == nil || entry.Mandate.Create == nil {
+		return nil
+	}
+	return entry.Mandate.Create.Keys
 }
 
 func checkNoneGivenUp(name string, batch []NewValidator) error {

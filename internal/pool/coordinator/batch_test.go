@@ -37,6 +37,7 @@ func (w *world) createBatch(name string, count int) coordinator.MadeBatch {
 
 func (w *world) killBatch(name string) {
 	w.killedAt("waiting for finality", 1, func(ctx context.Context) { _ = lastError(w.pool.CreateBatch(ctx, name)) })
+	w.ok(w.pool.ReadLog(w.Context()))
 }
 
 func TestEachBatchFinishesByItselfInItsOwnFile(t *testing.T) {

@@ -116,13 +116,17 @@ func (c *command) orderPlan(terms mandate.Create) error {
 	if c.checkLinks(committees) {
 		return fmt.Errorf("nothing was changed: %w, or plan anew after `splitkey pool discard`", c.links.Err(c.roster()))
 	}
-	return c.order(func() ([]mandate.Order, error) {
+	plan := func() ([]mandate.Order, error) {
 		order, err := c.planner().Excluding(c.unlisted(committees)...).Create(terms)
 		if err != nil { // the guardian may seat whom the delegated key may not
 			order, err = c.planner().Create(terms)
 		}
 		return c.withBars(order), err
-	})
+	}
+	if err := c.order(plan); err != nil || len(c.planner().Planned) == 0 {
+		return err
+	}
+	return c.order(plan) // a bar has withdrawn some of the plan's keys
 }
 
 // unlisted returns the operators that are in none of some committees, and that the key which will sign may not seat.

@@ -78,7 +78,8 @@ func (p *Pool) Revoke(ctx context.Context, keys []manifest.Key) ([]manifest.Key,
 	if err := c.read(); err != nil {
 		return nil, err
 	}
-	if len(keys) == 0 { // an earlier run's revocation may not be final yet
+	areNamed := len(keys) > 0
+	if !areNamed { // an earlier run's revocation may not be final yet
 		for _, key := range slices.Concat(p.State().DelegatedKeys(), p.FinalState().DelegatedKeys()) {
 			if !slices.Contains(keys, key.Ed25519) {
 				keys = append(keys, key.Ed25519)
@@ -92,10 +93,27 @@ func (p *Pool) Revoke(ctx context.Context, keys []manifest.Key) ([]manifest.Key,
 		}
 		return []mandate.Order{order}, nil
 	})
+	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
+		unsigned.File.RevokesSome = areNamed
+	}
 	if err != nil {
 		return nil, err
 	}
-	return keys, c.awaitRevoked(keys)
+	if err := c.awaitRevoked(keys); err != nil || areNamed {
+		return keys, err
+	}
+	return keys, p.checkAllRevoked()
+}
+
+// checkAllRevoked follows a revocation of all keys. Its mandate names those of its draft's time, and a later one stays.
+func (p *Pool) checkAllRevoked() error {
+	for _, d := range p.State().Delegations {
+		if d.CheckTime(time.Now()) == nil {
+			return fmt.Errorf("THE KEY %v STILL HAS ITS DELEGATION, since the revocation does not name it: "+
+				"run `splitkey pool revoke --all` again", d.Key.Ed25519)
+		}
+	}
+	return nil
 }
 
 func (c *command) awaitRevoked(keys []manifest.Key) error {

@@ -59,6 +59,9 @@ func (c *command) mayFund(v *validator) bool {
 }
 
 func (c *command) isInScope(v *validator) bool {
+	if len(c.options.only) > 0 {
+		return c.options.only[v.ValidatorID]
+	}
 	return c.options.batch == "" || planner.InBatch(c.State().Pool, c.options.batch, v.ValidatorID)
 }
 

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // This file has the checks and the local effects of each kind of mandate. A command with the guardian at hand and Apply
@@ -19,8 +21,12 @@ import (
 // beforeSending runs once some mandates are signed, and before any gas is spent.
 func (c *command) beforeSending(mandates []mandate.Mandate) error {
 	var cancelled, withdrawn []manifest.Digest
+	var barred []cluster.OperatorID
 	for _, m := range mandates {
 		cancelled, withdrawn = append(cancelled, m.Cancel...), append(withdrawn, m.Withdraw...)
+		if m.Placement != nil {
+			barred = append(barred, m.Placement.Bar...)
+		}
 	}
 	if !slices.ContainsFunc(cancelled, func(digest manifest.Digest) bool { return isWaiting(c.State(), digest) }) {
 		if err := c.checkCancelledInTime(mandates); err != nil {
@@ -30,7 +36,12 @@ func (c *command) beforeSending(mandates []mandate.Mandate) error {
 	if err := c.checkGivingUp(mandates); err != nil {
 		return err
 	}
-	return c.dropPlansOf(withdrawn) // a mandated plan would look like a new one once its keys are withdrawn
+	// A mandated plan looks like a new one once its keys are withdrawn. That is right only after a bar.
+	return c.dropPlansOf(validatorIDsOf(filter(c.current(withdrawn), func(v *validator) bool {
+		return !slices.ContainsFunc(survey.Intended(v), func(id cluster.OperatorID) bool {
+			return slices.Contains(barred, id) || c.State().Placement.Barred(id)
+		})
+	})))
 }
 
 // complete takes the error with which some mandates were sent. It waits until they hold, and fails if they have come to nothing.

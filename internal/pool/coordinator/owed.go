@@ -8,7 +8,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
-	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -111,13 +110,15 @@ func (c *command) writeDeposits(signed []deposits.Signed, outcome *report.Outcom
 		orders[key.ValidatorID] = math.MaxInt
 	}
 	if c.options.request == "" && slices.ContainsFunc(signed, func(s deposits.Signed) bool { return orders[s.ValidatorID] == 0 }) {
-		mandates, err := c.log.Mandates()
-		if err != nil {
-			return err
-		}
-		for i, m := range filter(mandates, func(m *mandate.Mandate) bool { return m.Create != nil }) {
-			for _, key := range m.Create.Keys { // the first counts, since one that exchanges a member may span orders
-				orders[key.ValidatorID] = cmp.Or(orders[key.ValidatorID], i+1)
+		for event, err := range c.Events() {
+			if err != nil {
+				return err
+			}
+			if event.Void != nil {
+				continue
+			}
+			for _, key := range newKeysIn(event.Entry) { // the first mandate counts, since one that exchanges a member may span orders
+				orders[key.ValidatorID] = cmp.Or(orders[key.ValidatorID], int(event.After.Records))
 			}
 		}
 	}

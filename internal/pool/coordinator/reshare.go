@@ -174,16 +174,22 @@ func (p *Pool) Resume(ctx context.Context) (*report.Outcome, error) {
 
 // ResumeOrdered is Resume for the end of Apply. It looks only at what is open or under way, and passes over what takes a
 // whole key. It signs no mandate and exchanges no member, since the guardian has read only the committees in its file.
-func (p *Pool) ResumeOrdered(ctx context.Context) (*report.Outcome, error) {
-	options := p.options
-	options.signsNothing = true
-	c, err := p.With(options).beginWithSeats(ctx)
+// If the mandates open any moves, it looks at no others.
+func (p *Pool) ResumeOrdered(ctx context.Context, mandates ...mandate.Mandate) (*report.Outcome, error) {
+	p = p.withoutGuardian()
+	p.options.only = map[manifest.Digest]bool{}
+	for _, m := range mandates {
+		for _, move := range m.Moves() {
+			p.options.only[move.ValidatorID] = true
+		}
+	}
+	c, err := p.beginWithSeats(ctx)
 	if err != nil {
 		return nil, err
 	}
 	present, dealtHere := c.State().EpochAt(time.Now()), c.folder.DealtHere()
 	m, err := c.newMover(filter(c.planner().Validators(), func(v *validator) bool {
-		return v.Open != nil || v.Newest().FirstEpoch >= present || dealtHere[v.Generations[0].Sharing]
+		return c.isInScope(v) && (v.Open != nil || v.Newest().FirstEpoch >= present || dealtHere[v.Generations[0].Sharing])
 	}), func([]cluster.OperatorID) bool { return false })
 	if err != nil {
 		return nil, err

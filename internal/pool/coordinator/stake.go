@@ -22,7 +22,14 @@ import (
 
 // TopUp has the guardian mandate, and the members sign, a further deposit for each of these validators. With no keys it
 // takes all that are neither leaving nor halted.
-func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) (signed []deposit.Data, outcome *report.Outcome, _ error) {
+func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) ([]deposit.Data, *report.Outcome, error) {
+	return p.topUp(ctx, keys, gwei, nil)
+}
+
+// topUp takes the mandates that the same command has just sent. Those are no sign of an earlier file.
+func (p *Pool) topUp(
+	ctx context.Context, keys []tbls.PublicKey, gwei uint64, sent []mandate.Mandate,
+) (signed []deposit.Data, outcome *report.Outcome, _ error) {
 	c, err := p.beginWithSeats(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -35,10 +42,14 @@ func (p *Pool) TopUp(ctx context.Context, keys []tbls.PublicKey, gwei uint64) (s
 	if err != nil {
 		return nil, nil, err
 	}
-	repeated := topUps.WereOrdered(logged)
+	isSent := map[manifest.Digest]bool{}
+	for _, m := range sent {
+		isSent[m.Digest()] = true
+	}
+	repeated := topUps.WereOrdered(filter(logged, func(m *mandate.Mandate) bool { return len(m.TopUp) > 0 && !isSent[m.Digest()] }))
 	err = c.orderForGood(func() ([]mandate.Order, error) {
 		lacking := slices.DeleteFunc(slices.Clone(topUps.Orders), p.State().AllowsTopUp)
-		repeated = repeated || len(lacking) < len(topUps.Orders)
+		repeated = repeated || sent == nil && len(lacking) < len(topUps.Orders)
 		return []mandate.Order{{TopUp: lacking}}, nil
 	})
 	if err != nil {

@@ -216,16 +216,22 @@ func (p Pool) reordered(orders []mandate.Order, v *validator, members []cluster.
 
 // Bars returns the orders that bar some operators and every proved cheat, and that take all barred operators out of the
 // open moves. A move for which nobody else fits stays as it is, and is not dealt.
+// A delegated key's open creation is withdrawn: it may be a thief's, and the guardian must not sign for it unread.
 func (p Pool) Bars(ids ...cluster.OperatorID) []mandate.Order {
 	barred := cluster.Union(p.Barred(), ids)
 	orders := []mandate.Order{p.BarsAlone(barred...)}
 	var candidates []placement.Operator
+	var withdrawn []manifest.Digest
 	for _, v := range p.Validators() {
 		if !survey.HasMandate(v) {
 			continue
 		}
 		staying := without(v.Open.Members, without(barred, v.Members()...)...)
 		if len(staying) == len(v.Open.Members) {
+			continue
+		}
+		if v.ByDelegate() && v.Newest() == nil {
+			withdrawn = append(withdrawn, v.ValidatorID)
 			continue
 		}
 		if candidates == nil {
@@ -235,7 +241,7 @@ func (p Pool) Bars(ids ...cluster.OperatorID) []mandate.Order {
 			orders = p.reordered(orders, v, members)
 		}
 	}
-	return orders
+	return append(orders, mandate.Order{Withdraw: withdrawn})
 }
 
 // BarsAlone returns the order that bars those of some operators that the log does not bar yet.

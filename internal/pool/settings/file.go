@@ -219,7 +219,10 @@ func (c *comparison) compareRow(line int, cells []string) {
 		c.seen[key], c.Listed = line, append(c.Listed, c.present[key].ValidatorID)
 		for _, column := range columns {
 			if at := slices.Index(c.header, column); at >= 0 {
-				c.compareCell(line, *c.present[key], column, cells[at])
+				found := len(c.Changes) + len(c.Problems)
+				for row := c.present[key]; row != nil && len(c.Changes)+len(c.Problems) == found; row = row.before {
+					c.compareCell(line, *row, column, cells[at])
+				}
 			}
 		}
 	}

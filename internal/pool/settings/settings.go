@@ -28,6 +28,8 @@ type Row struct {
 	HasLeft     bool // so only its customer matters any more
 	Customer    string
 	Own         manifest.OwnPolicy
+
+	before *Row // the same with the policy that holds before Own, if a file must match that too
 }
 
 // List returns a row for each validator that has a key, in the log's order.
@@ -43,6 +45,17 @@ func List(state *poolstate.State, book customers.Book) (rows []Row) {
 		rows = append(rows, row)
 	}
 	return rows
+}
+
+// Since has Compare hold a file against each policy that some rows' validators have from an epoch on, and not only the last.
+func Since(rows []Row, state *poolstate.State, epoch duty.Epoch) {
+	for i := range rows {
+		row, policies := &rows[i], state.OwnPoliciesFrom(rows[i].ValidatorID, epoch)
+		for _, policy := range policies[:len(policies)-1] {
+			earlier := *row
+			earlier.Own, row.before = policy.Own, &earlier
+		}
+	}
 }
 
 // Column names a setting.
