@@ -174,7 +174,10 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 // dropPlanIfMade removes the stored plan once each of its keys is final. Until then the log can lose some: a retirement
 // and the end of a delegation close open moves.
 func (c *command) dropPlanIfMade(stored []mandate.NewKey) error {
-	isOpen := func(key mandate.NewKey) bool { return c.FinalState().Validator(key.ValidatorID).Newest() == nil }
+	isOpen := func(key mandate.NewKey) bool {
+		v := c.FinalState().Validator(key.ValidatorID)
+		return v.Newest() == nil && !c.isTakenByOthers(v)
+	}
 	if len(stored) == 0 || slices.ContainsFunc(stored, isOpen) {
 		return nil
 	}

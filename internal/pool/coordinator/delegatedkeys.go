@@ -71,10 +71,15 @@ func (p *Pool) hasOrdered(key mandate.NewKey, terms mandate.Create) bool {
 	return err == nil && notes.Ordered(p.orderDigest(key, terms.Credentials, terms.Gwei, terms.Own))
 }
 
+// isTakenByOthers takes the log's validator with a planned id, or nil.
+func (c *command) isTakenByOthers(v *validator) bool {
+	return v != nil && c.isInScope(v) && !c.mayFund(v)
+}
+
 // checkPlanIsOurs fails if a delegated key has ordered some of the plan's validators, and not from this folder.
 func (c *command) checkPlanIsOurs(stored []mandate.NewKey) error {
 	for _, key := range stored {
-		if v := c.State().Validator(key.ValidatorID); v != nil && c.isInScope(v) && !c.mayFund(v) {
+		if v := c.State().Validator(key.ValidatorID); c.isTakenByOthers(v) {
 			return fmt.Errorf("the delegated key %v has ordered some of the planned validators from another folder, "+
 				"so they get no deposits here. If that folder is none of yours, run `splitkey pool hot-key`", v.CreatedBy)
 		}
