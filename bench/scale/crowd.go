@@ -108,7 +108,7 @@ func (c *crowd) noteDeposits(f *folder.Folder) {
 	for number := range c.keys {
 		signed = append(signed, deposits.Signed{Data: deposit.Data{Message: c.sharing(number).Deposit()}, MadeNow: true})
 	}
-	check(must(deposits.OpenLedger(f, must(f.Notes()))).Write(signed, new(report.Outcome)))
+	check(must(deposits.OpenLedger(f, must(f.Notes()))).Write(signed, deposits.Recipient{Gets: func([]tbls.PublicKey) bool { return true }}, new(report.Outcome)))
 }
 
 // order draws committees as Tidewell has them: one in six has seven members.

@@ -38,9 +38,9 @@ func (w *world) sendGuardianAway() {
 	w.pool = w.openOffline("pool")
 }
 
-// stealFolder returns a copy of the folder's keys, and of some other files.
-func (w *world) stealFolder(key manifest.Key, files ...string) *coordinator.Pool {
-	return w.openOffline(w.copyFolder("stolen", append(files, folder.KeyFile, folder.PayerFile, folder.DelegatedKeyFile(key))...))
+// stealFolder returns a copy of the folder's keys.
+func (w *world) stealFolder(key manifest.Key) *coordinator.Pool {
+	return w.openOffline(w.copyFolder("stolen", folder.KeyFile, folder.PayerFile, folder.DelegatedKeyFile(key)))
 }
 
 func (w *world) createOnce(name string, count int) []deposit.Data {
