@@ -1,29 +1,34 @@
 #!/usr/bin/env bash
 # Makes a fixture with the programs of one commit, in real time: about two minutes.
 #
-#   make.sh COMMIT
+#   make.sh COMMIT[+LATER]
 #
 # Five operators and a pool generate three keys and import one. Erin then takes Dave's seat by a resharing of all four,
 # and one more key is generated. Every key signs. All stop in order, and their folders go into COMMIT.zip.
+# With a later commit, the operators first upgrade to that one by one, and it migrates the pool.
 set -euo pipefail
-commit=$1
+commit=${1%+*} later=${1#*+}
 cd "$(dirname "$0")"
-out=$PWD/$commit.zip
+out=$PWD/$1.zip
 work=$(mktemp -d)
 trap 'kill $(jobs -pr) 2>/dev/null; wait; rm -rf "$work"' EXIT
 
-mkdir "$work/source" "$work/folders"
-git -C "$(git rev-parse --show-toplevel)" archive "$commit" | tar -xC "$work/source"
-go build -C "$work/source" -o "$work/bin/" ./cmd/...
-PATH=$work/bin:$PATH
+mkdir "$work/folders"
+for release in $(printf '%s\n' "$commit" "$later" | uniq); do
+  mkdir "$work/$release"
+  git -C "$(git rev-parse --show-toplevel)" archive "$release" | tar -xC "$work/$release"
+  go build -C "$work/$release" -trimpath -o "$work/$release/bin/" ./cmd/...
+done
+PATH=$work/$commit/bin:$PATH
 cd "$work/folders"
 umask 077
 
 chain=127.0.0.1:${PORT:=29100}
 await() { until grep -qs "$1" "$2"; do kill -0 $! || { cat "$2"; return 1; }; sleep 1; done; }
+devnet() { "$work/$later/bin/devnet" "$@"; }
 each_attests() { devnet validators --chain $chain --wait 3m; }
 
-devnet chain --listen $chain >../chain.log 2>&1 &
+"$work/$later/bin/devnet" chain --listen $chain >../chain.log 2>&1 &
 await 'Chain spec' ../chain.log
 SPLITKEY_CHAIN_SPEC=$(awk '/^Chain spec/ {print $3}' ../chain.log)
 export SPLITKEY_CHAIN_SPEC SPLITKEY_PASSWORD_FILE=password
@@ -76,6 +81,19 @@ pool create "${guardian[@]}"
 devnet deposit --chain $chain pool/deposits/2/deposit_data.json
 until pool status >../status.txt && ! grep -q 'not confirmed' ../status.txt; do sleep 4; done
 each_attests
+if [ "$later" != "$commit" ]; then
+  PATH=$work/$later/bin:$PATH
+  for i in "${!names[@]}"; do
+    kill "${operators[i]}"
+    wait "${operators[i]}"
+    splitkey run --dir "${names[i]}" >"../${names[i]}.later.log" 2>&1 &
+    operators[i]=$!
+    await started "../${names[i]}.later.log"
+  done
+  each_attests
+  pool migrate "${guardian[@]}"
+  pool resume
+fi
 each_attests
 
 kill "${operators[@]}"
