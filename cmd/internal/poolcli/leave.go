@@ -156,12 +156,19 @@ func (p openPool) stop(
 		return err
 	}
 	hasFailed := err != nil
+	isLive := len(outcome.LiveElsewhere) > 0 && late == 0 // the advice after a past stop covers other signers
 	err = p.report(outcome, err, func(string) {
 		if len(stopped) > 0 {
 			cli.Say(p.cmd, "Stopped %s. The pool signs nothing from epoch %d on.", cli.Counted(len(stopped), "validator"), outcome.Epoch)
-			p.sayNextStep(path, late)
+			if !isLive {
+				p.sayNextStep(path, late)
+			}
 		}
 	}, "")
+	if isLive {
+		err = errors.Join(err, fmt.Errorf("START NO NEW CLIENT YET: another client or pool has signed with %v since the import, "+
+			"and may still do so. Stop that for good first, and import its history too", outcome.LiveElsewhere))
+	}
 	result := &stopResult{outcomeResult: resultOf(outcome)}
 	if len(stopped) > 0 {
 		result.History = path

@@ -35,6 +35,8 @@ type Outcome struct {
 	MaySign   MaySign // of the imports that failed
 
 	InOtherPool map[tbls.PublicKey]bool // those keys of a stop that another pool has claimed, and may sign for
+	// LiveElsewhere has those keys of a stop that over f members have seen sign outside the pool, since their import.
+	LiveElsewhere []tbls.PublicKey
 }
 
 // DepositFile is the new deposit data of one order.
