@@ -1,6 +1,6 @@
 # S425: the keeper proved a hung worker after its operator had run elsewhere
 
-**Status.** Fixed for hangs of over a minute. A shorter one lies outside the assumptions.
+**Status.** Fixed for hangs of over a minute. For shorter ones see [S560](S560.md), [S577](S577.md) and [S578](S578.md).
 
 **How it shows.** A worker hangs. A person takes it for dead, runs the operator elsewhere, and stops it there. The worker wakes, or is killed, and its keeper proves a disk that lacks the other process's plans. With no keeper, that stall was a safe start.
 

@@ -337,6 +337,8 @@ func TestOnlyMoreThanFTwinReportsSpoilTheProofOfAWaitingWorker(t *testing.T) {
 			const scenario = "{validators: 4, slots: 12, slots_per_epoch: 4, events: [{at: 6.2, for: 1.5, who: {ids: [1]}, do: twin}]}"
 			virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
 				o := n.Operator(1)
+				n.RunTo(0.8)
+				withBareWord(n, 2, 3)
 				n.RunTo(5.5)
 				killAll(n, away...)
 				o.KillWorker()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -11,6 +12,10 @@ import (
 
 // keeperPatience is how long a start waits for a keeper that does not answer.
 const keeperPatience = 2 * time.Second
+
+// tokenWait is how long a start after an absence gives the peers to show that a copy has run. The start slot stays closed
+// for as long.
+const tokenWait = 2 * recovery.LargestSkew
 
 // Stamps keeps the stamp of the store's plans off the disk. A *keeper.Stamps is one. Only Prove may wait.
 type Stamps interface {
@@ -20,6 +25,7 @@ type Stamps interface {
 	Forget()
 	NoteTwin()
 	Waiting(now time.Duration)
+	WasAway(now time.Duration) bool
 	Expect(now, due time.Duration)
 }
 
@@ -72,7 +78,12 @@ func (d *Driver) noteAgreement(kind duty.Kind) {
 func (d *Driver) askForProof() {
 	proof := recovery.Proof{Start: d.clock.Starts(), Signs: d.clock.Signs()}
 	d.stamping.asked = proof.Start
-	d.platform.Go(keeperPatience, func(ctx context.Context) {
+	var pause time.Duration
+	if d.folder.Stamps.WasAway(d.clock.Now().Mono) {
+		pause = tokenWait
+	}
+	d.platform.Go(pause+keeperPatience, func(ctx context.Context) {
+		wait.Sleep(ctx, pause)
 		proof.Keeper, proof.TPM = d.folder.Stamps.Prove(ctx)
 	}, func() {
 		d.stamping.answered = proof.Start

@@ -29,9 +29,11 @@ type Page struct {
 	digest [4]atomic.Uint64
 
 	// A worker of v0.3.0 writes none of the rest, and a keeper of v0.3.0 reads none.
-	lastDue atomic.Int64 // as due, but it outlives the worker
-	waiting atomic.Int64 // when the worker last looked at its clocks while it waited for its first beacon node
-	watched atomic.Bool  // the keeper ends the stamp of a worker that is missing, or that has died overdue
+	lastDue atomic.Int64  // as due, but it outlives the worker
+	waiting atomic.Int64  // when the worker last looked at its clocks while it waited for its first beacon node
+	watched atomic.Bool   // the keeper ends the stamp of a worker that is missing, or that has died overdue
+	number  atomic.Uint64 // stands for the keeper in its workers' tokens
+	since   atomic.Int64  // the last start that the keeper did not prove, in Unix nanoseconds
 }
 
 // heardUntil returns the time up to which a worker is known to have run, or 0.

@@ -25,9 +25,10 @@ type Link struct {
 
 // Stamps is the worker's part: it keeps one store's stamp in the keeper and in the TPM. It is safe for concurrent use.
 type Stamps struct {
-	link    *Link         // nil with no keeper
-	chip    *chip         // nil with no TPM
-	alarmAt time.Duration // belongs to the caller of Expect
+	link       *Link         // nil with no keeper
+	chip       *chip         // nil with no TPM
+	alarmAt    time.Duration // belongs to the caller of Expect
+	beginsAnew func()        // called at each start that the keeper does not prove
 
 	mu       sync.Mutex // never held while we wait
 	stamp    stamp      // its digest is of all the plans that the disk may have
@@ -40,7 +41,7 @@ type Stamps struct {
 
 // NewStamps begins to keep the stamp of a store that has just been opened. link and tpm may each be nil.
 func NewStamps(store *slashing.Store, identity ed25519.PrivateKey, link *Link, tpm TPM) *Stamps {
-	s := &Stamps{link: link}
+	s := &Stamps{link: link, beginsAnew: func() {}}
 	if tpm != nil {
 		s.chip = newChip(tpm, s.current, s.NoteTwin)
 	}
@@ -122,7 +123,23 @@ func (s *Stamps) Prove(ctx context.Context) (keeper, tpm recovery.Match) {
 		tpm = s.match(inTPM, inTPMFound && !s.twinned)
 		s.borneOut, s.twinned = tpm.Matches, false
 	})
+	if !keeper.Matches {
+		s.beginsAnew()
+	}
 	return keeper, tpm
+}
+
+// briefAbsence is too short for a copy of the operator to start, and to plan.
+const briefAbsence = 2 * time.Second
+
+// WasAway reports whether a copy of the operator may have planned since a worker last ran its engine.
+// The time is on the monotonic clock.
+func (s *Stamps) WasAway(now time.Duration) bool {
+	if s.link == nil {
+		return false
+	}
+	lastDue := time.Duration(s.link.Page.lastDue.Load())
+	return lastDue != 0 && now-lastDue > briefAbsence
 }
 
 // match compares a stamp with the store. One that matches is kept, in case the process ends before its start is placed.

@@ -16,10 +16,14 @@ import (
 
 // Send implements keyenv.Host.
 func (o *operator) Send(to cluster.OperatorID, frame []byte) {
-	o.peerList.mu.Lock() // the links may be opening
-	links := o.links
-	o.peerList.mu.Unlock()
-	links.Send(p2p.ID(to), frame)
+	o.openedLinks().Send(p2p.ID(to), frame)
+}
+
+// openedLinks waits while the links are opening.
+func (o *operator) openedLinks() p2p.Links {
+	o.peerList.mu.Lock()
+	defer o.peerList.mu.Unlock()
+	return o.links
 }
 
 // Chain implements keyenv.Host.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -34,7 +35,14 @@ func (o *operator) pinnedTPM() keeper.TPM {
 
 func (o *operator) openStamps() (io.Closer, error) {
 	o.stamps = keeper.NewStamps(o.store, o.shareDB.Contents().Identity, o.controls.Keeper, o.pinnedTPM())
+	o.tokens = keeper.NewTokens(o.stamps, o.shareDB.Contents().Identity, o.seams.Now, o.sendToken)
 	return leaving{o}, nil
+}
+
+func (o *operator) sendToken(to cluster.OperatorID, frame []byte) {
+	if links := o.openedLinks(); links.VersionOf(p2p.ID(to)) >= keeper.TokenVersion {
+		links.Send(p2p.ID(to), frame)
+	}
 }
 
 // leaving stamps the TPM at a stop, once nothing can write a plan.

@@ -10,8 +10,6 @@ import (
 const (
 	// Tag is the first byte of every frame of a Checker. No other frame starts with it.
 	Tag = 0x83
-	// OldLogTag began the frames in which the release before the chain's log passes on that log. We drop those.
-	OldLogTag = 0x81
 
 	// firstVersion is the first version of the links that has these frames.
 	firstVersion = 11

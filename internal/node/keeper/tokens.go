@@ -1,0 +1,113 @@
+package keeper
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+)
+
+// Layout: A keeper's token
+//
+// The frame is the tag 0x81, a kind (1; 1 is the sender's own token, and 2 one that it hands back), a number that stands for
+// the keeper (8), the time in Unix nanoseconds (8), and an HMAC-SHA256 (32) of those two that only the operator can check.
+// It goes only to peers of link version 11 or later. v0.3.0 drops it.
+
+const (
+	// TokenTag begins a token's frame. On a link of a version before TokenVersion, it begins a frame of the old log.
+	TokenTag = 0x81
+	// TokenVersion is the first version of the links that carries tokens.
+	TokenVersion = 11
+
+	ownToken      = 1
+	returnedToken = 2
+)
+
+// token says that a worker of one keeper ran at some time.
+type token [16 + sha256.Size]byte
+
+func (t token) keeper() uint64 { return binary.BigEndian.Uint64(t[:]) }
+func (t token) time() int64    { return int64(binary.BigEndian.Uint64(t[8:])) }
+
+// Tokens shows a worker that a copy of its operator has run, although the two never ran at once.
+//
+// Each worker gives each peer a token as they link. The peer answers with the last token that it has from another keeper of
+// that operator. No peer can forge one, so one peer's is enough. Tokens is safe for concurrent use.
+type Tokens struct {
+	stamps *Stamps
+	key    [32]byte
+	now    func() time.Time
+	send   func(to cluster.OperatorID, frame []byte)
+
+	mu    sync.Mutex
+	peers map[cluster.OperatorID]heldTokens
+}
+
+// heldTokens are a peer's last token, and its last from another keeper than that one's.
+type heldTokens struct{ last, other token }
+
+// NewTokens must be called before the first proof. Its clock is the wall clock.
+func NewTokens(s *Stamps, identity ed25519.PrivateKey, now func() time.Time, send func(cluster.OperatorID, []byte)) *Tokens {
+	if s.link != nil {
+		s.link.Page.number.CompareAndSwap(0, rand.Uint64()|1)
+		s.link.Page.since.CompareAndSwap(0, now().UnixNano())
+		s.beginsAnew = func() { s.link.Page.since.Store(now().UnixNano()) }
+	}
+	return &Tokens{stamps: s, key: derive(identity, "token"), now: now, send: send, peers: map[cluster.OperatorID]heldTokens{}}
+}
+
+func (t *Tokens) seal(keeper uint64, at int64) token {
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, keeper), uint64(at))
+	mac := hmac.New(sha256.New, t.key[:])
+	mac.Write(b)
+	return token(mac.Sum(b))
+}
+
+func frameOf(kind byte, t token) []byte { return slices.Concat([]byte{TokenTag, kind}, t[:]) }
+
+// Linked gives a peer our token. With no keeper, its number is 0.
+func (t *Tokens) Linked(peer cluster.OperatorID) {
+	var keeper uint64
+	if link := t.stamps.link; link != nil {
+		keeper = link.Page.number.Load()
+	}
+	t.send(peer, frameOf(ownToken, t.seal(keeper, t.now().UnixNano())))
+}
+
+// Frame takes a frame with TokenTag, and drops one that is no token's.
+func (t *Tokens) Frame(from cluster.OperatorID, frame []byte) {
+	switch {
+	case len(frame) != 2+len(token{}):
+	case frame[1] == ownToken:
+		if other := t.hold(from, token(frame[2:])); other != (token{}) {
+			t.send(from, frameOf(returnedToken, other))
+			t.send(from, frameOf(returnedToken, token(frame[2:]))) // for a worker that hangs, and still has its link
+		}
+	case frame[1] == returnedToken && t.showsACopy(token(frame[2:])):
+		t.stamps.NoteTwin()
+	}
+}
+
+func (t *Tokens) hold(peer cluster.OperatorID, given token) (other token) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	held := t.peers[peer]
+	if held.last.keeper() != given.keeper() {
+		held.other = held.last
+	}
+	t.peers[peer] = heldTokens{given, held.other}
+	return held.other
+}
+
+// showsACopy reports whether a token is from another keeper of ours, and from the time that our stamp stands for.
+func (t *Tokens) showsACopy(returned token) bool {
+	link, sealed := t.stamps.link, t.seal(returned.keeper(), returned.time())
+	return link != nil && hmac.Equal(sealed[:], returned[:]) && returned.keeper() != link.Page.number.Load() &&
+		link.Page.since.Load() < returned.time() && returned.time() <= t.now().Add(largestStep).UnixNano()
+}
