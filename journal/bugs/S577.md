@@ -4,7 +4,7 @@
 
 **Found by.** A review of the keeper.
 
-**How it showed.** A worker hung and woke by itself, or was missing, for under a minute. Copies of three members voted meanwhile. The proven workers planned that epoch again.
+**How it showed.** A worker hung and woke by itself, or was missing, for under a minute. Copies of three members voted meanwhile. The proven workers planned that epoch again, and validators were slashed in a run with real processes.
 
 **Cause.** Nothing on the keeper's machine tells such an absence from one with no copy.
 

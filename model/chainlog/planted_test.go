@@ -60,6 +60,7 @@ var planted = map[string]string{
 	"noVoidClaim":    "claim-unused-has-no-stop",
 
 	// Rival imports.
+	"ignoresSightings":    "import-check-ignores-a-sighting",
 	"repeatClaimsNothing": "claim-not-for-an-old-import",
 	"passesOnOldReading":  "import-check-on-an-old-reading",
 	"unreadLogIsEmpty":    "import-takes-an-unread-log-for-empty",
@@ -155,7 +156,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, rivals{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, lineages{}} {
+	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

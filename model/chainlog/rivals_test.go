@@ -15,3 +15,9 @@ func TestAnImportFromBeforeClaims(t *testing.T) {
 	expect(t, "another pool", imports{counts: 5, beforeClaims: true}, importedAgain)
 	expect(t, "repeatClaimsNothing", imports{counts: 5, beforeClaims: true, repeatClaimsNothing: true}, oneCommittee)
 }
+
+func TestSightings(t *testing.T) {
+	expect(t, "the rules", sightings{}, holds)
+	expect(t, "a liar", sightings{}, passesBesideALiar)
+	expect(t, "ignoresSightings", sightings{ignoresSightings: true}, staysRefused)
+}

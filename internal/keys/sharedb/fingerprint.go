@@ -20,8 +20,9 @@ func (c *Contents) NeedsAnyBackup() bool {
 }
 
 // Fingerprint changes with all that only a backup can bring back: the shares, the limits that we have promised, the
-// low watermark of an import, and imported histories. Other certificates, indices and policies come back from peers and
-// nodes, so they do not count. The fingerprint is zero if there is none of those. It is made of public values alone.
+// low watermark of an import, a doppelganger that we have seen, a resharing's certificate, and imported histories.
+// Indices and policies come back from the chain, so they do not count. The fingerprint is zero if there is none of those.
+// It is made of public values alone.
 func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 	add := func(item []byte) {
 		hash := sha256.Sum256(item)
@@ -36,6 +37,12 @@ func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 			add(codec.Marshal(held.Shares))
 			if name := held.ImportName(); name != (manifest.ImportName{}) {
 				add(codec.Marshal(name))
+			}
+			if held.Generation > 0 {
+				add(append(codec.Marshal(held.Shares), "certified"...))
+			}
+			if held.Doppelganger.State == DoppelgangerDetected {
+				add(append(codec.Marshal(held.Shares), "live elsewhere"...))
 			}
 		}
 	}

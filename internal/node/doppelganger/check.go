@@ -40,6 +40,7 @@ type Checker struct {
 	ShareDB ShareDB
 	Node    BeaconNode
 	MayPass Gate
+	Peers   *Sightings // or nil
 	Chain   *duty.Chain
 	Now     func() time.Time
 	Log     *slog.Logger
@@ -59,12 +60,13 @@ type subject struct {
 // activity of the validator in it. Observations are not saved, so a restart begins the count again.
 type observation struct {
 	subject
-	askAt  duty.Epoch // from when we next ask whether the validator has duties
-	active bool       // it has duties. With none, it is quiet wherever its key runs
-	began  duty.Epoch // the first epoch that was observed
-	from   duty.Epoch // the first of the quiet epochs in a row
-	until  duty.Epoch // the epoch after the last of them
-	warned bool       // we have said why the check cannot pass
+	askAt     duty.Epoch // from when we next ask whether the validator has duties
+	active    bool       // it has duties. With none, it is quiet wherever its key runs
+	idleUntil duty.Epoch // it had no duties before this epoch
+	began     duty.Epoch // the first epoch that was observed
+	from      duty.Epoch // the first of the quiet epochs in a row
+	until     duty.Epoch // the epoch after the last of them
+	warned    bool       // we have said why the check cannot pass
 }
 
 // mayBeOurOwn reports whether a vote may be our own committee's, from before we began to observe. That happens if the
@@ -80,6 +82,16 @@ func (o observation) quietIn(epoch duty.Epoch) observation {
 	}
 	o.until = max(o.until, epoch+1)
 	return o
+}
+
+// checkAgainst fails if a peer has seen the key live in an epoch of the check that we have missed.
+func (o observation) checkAgainst(sightings []duty.Epoch) error {
+	for _, liveIn := range sightings {
+		if max(o.check.Epoch, o.idleUntil) <= liveIn && liveIn < o.from {
+			return fmt.Errorf("another member saw it live elsewhere in epoch %d, so its pool must import it again", liveIn)
+		}
+	}
+	return nil
 }
 
 // Poll takes every open check as far as it can go. The caller has seen that the beacon node is in this epoch, since a
@@ -126,6 +138,8 @@ func (c *Checker) begin(ctx context.Context, keys []tbls.PublicKey) error {
 		if found[key].Status.Active() {
 			first := max(c.epoch, seen.check.Epoch)
 			seen.active, seen.began, seen.from, seen.until = true, first, first, first
+		} else {
+			seen.idleUntil = c.epoch + 1
 		}
 		c.observations[key] = seen
 	}
@@ -186,7 +200,7 @@ func (c *Checker) count(key tbls.PublicKey, epoch duty.Epoch, isLive bool) (_ sh
 		seen = seen.quietIn(epoch)
 	}
 	if v, known := c.ShareDB.Contents().Validators[key]; known && seen.until-seen.from >= sharedb.DoppelgangerEpochs {
-		err := c.MayPass.check(v.Current())
+		err := cmp.Or(c.MayPass.check(v.Current()), seen.checkAgainst(c.Peers.of(v.Current())))
 		reached = err == nil
 		if err != nil && !seen.warned {
 			seen.warned = true

@@ -20,6 +20,11 @@ func (w Verdict) isAwaited(c *sharedb.Contents) bool {
 	return known && !v.Current().Doppelganger.Passed() && w.On != manifest.ImportName{} && w.On == v.Current().CheckName()
 }
 
+// countsFrom reports whether the verdict is awaited, and an operator is a member of its import.
+func (w Verdict) countsFrom(c *sharedb.Contents, from manifest.Key) bool {
+	return w.isAwaited(c) && c.Validators[w.Key].Current().Members.PlaceOf(from) >= 0
+}
+
 // Verdicts counts the other members' verdicts. A member that was down during a check cannot repeat it: by then the chain
 // shows the votes of its own committee. So it takes the word of f+1 members, of whom one is honest.
 // Its exported fields must be set, and it is for one goroutine.
@@ -32,8 +37,7 @@ type Verdicts struct {
 
 // Count notes one operator's verdict, if that operator is a member of the import.
 func (t *Verdicts) Count(from manifest.Key, w Verdict) {
-	c := t.ShareDB.Contents()
-	if !w.isAwaited(c) || c.Validators[w.Key].Current().Members.PlaceOf(from) < 0 {
+	if !w.countsFrom(t.ShareDB.Contents(), from) {
 		return
 	}
 	if t.givenBy == nil {

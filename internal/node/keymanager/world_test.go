@@ -196,6 +196,7 @@ func (m *member) start(disk *memdisk.Disk) {
 	manager := keymanager.New(keymanager.Config{ShareDB: m.db, Logs: m, Host: m, Log: log})
 	checks := &doppelganger.Checker{
 		ShareDB: m.db, Node: m, MayPass: doppelganger.ByLogs(manager.Env), Chain: m.w.chain, Now: m.Now, Log: log,
+		Peers: &manager.Syncer().Sightings,
 	}
 	m.follower = &sharesync.ChainFollower{
 		ShareDB: m.db, Node: m, Proofs: manager.Syncer(), Checks: checks, Chain: m.w.chain, Now: m.Now, Log: log,

@@ -36,6 +36,7 @@ func (o *operator) onChain(chain *duty.Chain) error {
 	checks := &doppelganger.Checker{
 		ShareDB: o.shareDB,
 		Node:    o.node,
+		Peers:   &o.keyManager.Syncer().Sightings,
 		MayPass: doppelganger.ByLogs(o.keyManager.Env),
 		Chain:   chain,
 		Now:     o.seams.Now,

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/doppelganger"
@@ -49,8 +50,10 @@ type generationCount struct {
 	DoppelgangerChecking bool           `codec:"3,doppelganger_check_open"` // the sender may not sign with the key yet
 	Rank                 int            `codec:"4,rank"`                    // of its newest sharing, within the generation
 	// Import names the doppelganger check of an imported key. With no check open, the count is a verdict on that.
-	Import  manifest.ImportName `codec:"100,import"`
-	Unknown codec.Unknown
+	Import manifest.ImportName `codec:"100,import"`
+	// LiveBefore is the epoch after the one in which the sender saw the key live elsewhere, or zero.
+	LiveBefore duty.Epoch `codec:"101,live_before"`
+	Unknown    codec.Unknown
 }
 
 func generationCountOf(c *sharedb.Contents, key tbls.PublicKey) generationCount {
@@ -60,6 +63,9 @@ func generationCountOf(c *sharedb.Contents, key tbls.PublicKey) generationCount 
 		count.Rank = v.Newest().Rank
 		count.Import = v.Current().CheckName()
 		count.DoppelgangerChecking = !v.Current().Doppelganger.Passed()
+		if check := v.Current().Doppelganger; check.State == sharedb.DoppelgangerDetected {
+			count.LiveBefore = check.Epoch + 1
+		}
 	}
 	return count
 }
@@ -104,8 +110,11 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 		}
 		news = append(news, verified...)
 		for _, count := range keyenv.AtMost(msg.GenerationCounts, generationCountsInFrame) {
+			from, about := c.Peers[event.from].Identity, doppelganger.Verdict{Key: count.Key, On: count.Import}
 			if !count.DoppelgangerChecking {
-				y.verdicts.Count(c.Peers[event.from].Identity, doppelganger.Verdict{Key: count.Key, On: count.Import})
+				y.verdicts.Count(from, about)
+			} else if count.LiveBefore > 0 {
+				y.Sightings.Note(c, from, about, count.LiveBefore-1)
 			}
 		}
 	}
@@ -256,5 +265,6 @@ func (y *Syncer) announce(keys []tbls.PublicKey) {
 func (y *Syncer) syncWithPeers() {
 	c := y.ShareDB.Contents()
 	y.sendGenerationCounts(c, y.validatorsToSync(c, nil), nil)
+	y.Sightings.Tidy(c)
 	y.settleSummaries()
 }

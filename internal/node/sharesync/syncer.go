@@ -32,7 +32,8 @@ import (
 // Syncer is safe for concurrent use.
 type Syncer struct {
 	keyenv.Env
-	self manifest.OperatorRecord
+	Sightings doppelganger.Sightings
+	self      manifest.OperatorRecord
 
 	stale     chan struct{} // signalled when the logs should be followed again
 	lacking   atomic.Int64

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -31,5 +32,15 @@ func TestARepeatFinishesAnImportWhoseFirstEpochHasComeNear(t *testing.T) {
 		if from := planner.StartsBy(w.pool.State().Validator(manifest.ImportID(keys[0].Secret.PublicKey()))); from < first {
 			w.Errorf("it may sign from epoch %d, before %d", from, first)
 		}
+	})
+}
+
+func TestARepeatWhoseSwitchAReorgDelaysSaysThatTheKeyMaySign(t *testing.T) {
+	withRival(t, func(r rivals) {
+		r.killedAt("waiting for finality", 1, func(ctx context.Context) { _, _ = r.importInto(ctx, r.pool) })
+		r.at("waiting for finality", 1, func() { r.ledger.Reorg(3, true) })
+		o := must(r.importInto(r.Context(), r.pool))
+		r.equal("generations", r.pool.State().Validator(r.validatorID()).NextGeneration(), 0)
+		r.fails("DO NOT RUN THESE KEYS ELSEWHERE", o)
 	})
 }

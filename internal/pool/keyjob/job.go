@@ -136,6 +136,7 @@ func Finish(k *survey.Key) *Job {
 	return &Job{
 		ValidatorID: k.ValidatorID, Generation: k.Last(), Kind: k.Newest().Kind, Phase: Logged,
 		Certificate: k.Certificate(k.Last()), order: poolstate.OpenMove{Members: k.Members()},
+		history: k.Newest().History, released: true,
 	}
 }
 
@@ -169,7 +170,7 @@ func (j *Job) follow(head *poolstate.State) {
 	v := head.Validator(j.ValidatorID)
 	switch g := v.Generation(j.Generation); {
 	case g != nil && g.Kind == j.Kind && slices.Equal(g.Members, j.order.Members):
-		j.Phase, j.Err = Logged, nil
+		j.Phase, j.Err, j.released = Logged, nil, true
 	case j.Phase == Logged || v == nil || v.Open == nil || v.Open.Mandate != j.order.Mandate:
 		j.Err = errWithdrawn
 		if j.record != nil && j.record.Err != nil {

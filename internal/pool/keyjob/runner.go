@@ -114,7 +114,7 @@ func (r *Runner) AtFault() []cluster.OperatorID {
 func (r *Runner) Add(jobs ...*Job) {
 	for _, j := range jobs {
 		if earlier := r.Last(j.ValidatorID); earlier != nil {
-			j.Faults, j.released = earlier.Faults, earlier.released
+			j.Faults, j.released = earlier.Faults, j.released || earlier.released
 			r.jobs[r.at[j.ValidatorID]] = j
 		} else {
 			r.at[j.ValidatorID] = len(r.jobs)

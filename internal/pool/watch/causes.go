@@ -136,6 +136,7 @@ var (
 		cause: "doppelganger", severity: Warning, effect: blocking, title: "Keys are live elsewhere",
 		text: "FOUND A DOPPELGANGER: THE KEY IS LIVE ELSEWHERE, so it refuses to sign",
 		fix: "Stop the other client, and then import the keys again, with its history. " +
+			"To keep that client, take the keys back with `splitkey pool stop`, since they may yet sign here. " +
 			"If no other client runs and the keys sign all the same, these members are wrong: replace them.",
 	})
 	checkBlocked = define(kind{
