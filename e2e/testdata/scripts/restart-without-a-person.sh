@@ -30,6 +30,7 @@ taken=$(grep -o '127.0.0.1:[0-9]*' <(grep http good.yaml) | head -1)
 for bad in 'attestation_wait: 20s' 'deadline: 40s' "listen: $taken" "status_listen: $taken" "beacon: http://$taken/no/node"; do
   sed "/^${bad%%:*}:/,/^[a-z]/{/^${bad%%:*}:/d;/^[ -]/d}" good.yaml > alice/config.yaml && echo "$bad" >> alice/config.yaml
   splitkey restart --dir alice --wait 5s 2>&1 | grep 'nothing was changed' || fail "'$bad' was accepted"
+  case $bad in *listen:*) splitkey doctor --quick --dir alice 2>&1 | grep 'free the port' || fail "the doctor passes '$bad'" ;; esac
 done
 cp good.yaml alice/config.yaml
 chmod 644 alice/keys.vault

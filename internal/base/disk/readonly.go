@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 )
 
 var errReadOnly = errors.New("the folder was opened only to be read")
@@ -28,3 +30,21 @@ func (readOnly) Edit(string) (Editable, error) { return nil, errReadOnly }
 func (readOnly) Rename(string, string) error   { return errReadOnly }
 func (readOnly) Remove(string) error           { return errReadOnly }
 func (readOnly) SyncDir() error                { return errReadOnly }
+
+// AlreadyRead is ReadOnly for the folder of a file whose contents are at hand. A pipe gives them only once.
+func AlreadyRead(path string, contents []byte) FS {
+	return alreadyRead{readOnly{folder(filepath.Dir(path))}, filepath.Base(path), contents}
+}
+
+type alreadyRead struct {
+	readOnly
+	name     string
+	contents []byte
+}
+
+func (a alreadyRead) ReadFile(name string) ([]byte, error) {
+	if name != a.name {
+		return a.readOnly.ReadFile(name)
+	}
+	return bytes.Clone(a.contents), nil
+}

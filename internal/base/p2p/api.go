@@ -94,6 +94,7 @@ type Links interface {
 
 // Stats is a snapshot of the links, as an operator's status shows it. Its lists are sorted.
 type Stats struct {
+	Listen            string `json:"listen,omitempty"` // the address of our port
 	Peers             int    `json:"peers"`
 	Linked            int    `json:"linked"`
 	Unlinked          []ID   `json:"unlinked,omitempty"`            // peers with no link, or with one that has stopped answering

@@ -50,3 +50,28 @@ func TestAnErasureLeavesNoSecretInTheCopyOfAKilledRewrite(t *testing.T) {
 		t.Errorf("some file has secret %d", lowest)
 	}
 }
+
+func TestNothingIsAppendedToADamagedVault(t *testing.T) {
+	_, file := tell(t, memdisk.New(), 1)
+	for at := 100; at < len(file); at += pageSize {
+		fs := memdisk.New()
+		p, file := tell(t, fs, 1)
+		wasDamaged := p.Damaged()
+		file[at] ^= 1
+		if err := disk.Replace(fs, pagedName, file); err != nil || wasDamaged || !p.Damaged() {
+			t.Errorf("byte %d: damaged before %v, and after %v: %v", at, wasDamaged, p.Damaged(), err)
+		}
+		if err := p.Append(changeOf(2)); !errors.Is(err, ErrNeedsRewrite) {
+			t.Errorf("byte %d: the append gives %v", at, err)
+		}
+	}
+}
+
+func TestABackupInAVaultsPlaceIsNoDamage(t *testing.T) {
+	fs := memdisk.New()
+	p, _ := tell(t, fs, 1)
+	_, backup := tell(t, memdisk.New(), 2)
+	if err := disk.Replace(fs, pagedName, backup); err != nil || p.Damaged() {
+		t.Errorf("it would be overwritten: %v", err)
+	}
+}

@@ -53,6 +53,8 @@ type Paged struct {
 	pages   uint32                  // in the file
 	base    uint32                  // pages in the file when it was last written whole
 	secrets map[uint32][]SecretName // by page
+	sums    []uint32                // by page, if the file is tidy
+	buffer  []byte                  // for readsBack
 }
 
 // CreatePaged is Create for a paged vault.
@@ -86,6 +88,7 @@ func (p *Paged) rewriteIf(whole *Change, check func() error) error {
 		return fmt.Errorf("saving %s: %w", p.vault.name, err)
 	}
 	p.mark, p.base = slices.Clone(pageOf(file, markPage)), p.pages
+	p.sums = sumsOf(file)
 	return nil
 }
 
@@ -119,7 +122,7 @@ func (p *Paged) Sync() error {
 }
 
 // Append saves a change, atomically and durably. Once it has returned nil, no file holds the erased secrets.
-// It gives ErrNeedsRewrite after a crash or a failure, and if somebody else has touched the file or has it open.
+// It gives ErrNeedsRewrite after a crash, a failure or damage, and if somebody else has touched the file or has it open.
 func (p *Paged) Append(change *Change) error {
 	mark := p.mark
 	if p.mark = nil; mark == nil {
@@ -130,7 +133,7 @@ func (p *Paged) Append(change *Change) error {
 		return ErrNeedsRewrite
 	}
 	defer f.Close() //nolint:errcheck // all that counts has been synced
-	if !bytes.Equal(readPage(f, markPage), mark) || readPage(f, p.pages-1) == nil || readPage(f, p.pages) != nil {
+	if !bytes.Equal(readPage(f, markPage), mark) || !p.readsBack(f) || readPage(f, p.pages) != nil {
 		return ErrNeedsRewrite
 	}
 	left, neighbours, ok := p.leave(f, change.Erased)
@@ -157,7 +160,10 @@ func (p *Paged) Append(change *Change) error {
 	if err != nil {
 		return fmt.Errorf("saving %s: %w", p.vault.name, err)
 	}
-	p.mark = overwrites[markPage]
+	p.mark, p.sums = overwrites[markPage], append(p.sums, sumsOf(pages)...)
+	for page, contents := range overwrites {
+		p.sums[page] = sumsOf(contents)[0]
+	}
 	return nil
 }
 

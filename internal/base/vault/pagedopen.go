@@ -79,6 +79,7 @@ func (p *Paged) unlock(page []byte, kind string, password Password) error {
 }
 
 func (p *Paged) read(file []byte, opened *Opened) error {
+	p.sums = sumsOf(file) // before its pages are opened in place
 	changes := p.readChanges(file)
 	if len(changes) == 0 {
 		return ErrDamaged

@@ -198,6 +198,16 @@ func (db *DB) FinishLastSave() (wasInterrupted bool, _ error) {
 	return wasInterrupted, db.settle()
 }
 
+// Mend reads the vault back, and writes it whole if it is damaged. Only the holder of the folder may call it.
+func (db *DB) Mend() (wasDamaged bool, _ error) {
+	db.updating <- struct{}{}
+	defer func() { <-db.updating }()
+	if wasDamaged = db.file.Damaged(); wasDamaged {
+		db.interrupted = true
+	}
+	return wasDamaged, db.settle()
+}
+
 func (db *DB) settle() error {
 	if db.unsynced && !db.interrupted {
 		db.interrupted = db.file.Sync() != nil // a second fsync would not report what the first has lost

@@ -27,26 +27,22 @@ func (e *exam) configuration() {
 		e.note(Warning, "Put a firewall before it, or use 127.0.0.1.",
 			"the status is open to all who reach %s, and names our validators and peers", e.Config.StatusListen)
 	}
-	if e.stopped() {
-		e.ports()
-	}
+	e.ports()
 	if len(e.findings) == before {
 		e.note(Healthy, "", "the settings of operator %s are in order", e.record.Name)
 	}
 }
 
-// ports holds both ports at once, as a start does.
+// ports says whether the next start would get its ports. It cannot tell beside a process that does not name its own.
 func (e *exam) ports() {
-	for _, port := range []struct{ setting, address string }{
-		{"listen", e.Config.Listen},
-		{"status_listen", e.Config.StatusListen},
-	} {
-		listener, err := e.Sockets.Listen(port.address)
-		if err != nil {
-			e.note(Failure, "Either free the port, or change "+port.setting+".", cannotStart, err)
-			continue
-		}
-		defer func() { _ = listener.Close() }() // it was never used
+	var held []string
+	if client, err := operator.Find(e.Dir); err == nil && e.live != nil && e.live.Links.Listen != "" {
+		held = []string{e.live.Links.Listen, client.URL()}
+	} else if !e.stopped() {
+		return
+	}
+	if err := e.Config.TryPorts(e.Sockets, held...); err != nil {
+		e.note(Failure, "Fix that before the next start.", cannotStart, err)
 	}
 }
 

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
@@ -109,5 +111,17 @@ func (o *operator) finishLastSave() {
 		o.log.Error("cannot finish the last save of the keys; check the disk", "error", err)
 	} else if interrupted {
 		o.log.Info("finished the last save of the keys, which a crash had interrupted")
+	}
+}
+
+// keepVaultSound mends the vault while we still have its contents in memory: about once a minute, and as we stop.
+func (o *operator) keepVaultSound(ctx context.Context) {
+	for running := true; running; {
+		running = wait.Sleep(ctx, 16*o.config.pace())
+		if damaged, err := o.shareDB.Mend(); err != nil {
+			o.log.Error("the vault is not whole, and cannot be saved; check the disk before you stop the operator", "error", err)
+		} else if damaged {
+			o.log.Error("the vault was damaged, and has been saved again from memory; check the disk")
+		}
 	}
 }

@@ -5,13 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"path/filepath"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -53,14 +50,13 @@ func (o *operator) checkRestart(ctx context.Context) error {
 	if err := next.readSettings(); err != nil {
 		return err
 	}
-	if err := cmp.Or(next.checkOwnRecord(), o.checkFiles(), o.checkDeadlines(config), o.tryPorts(config, inForce)); err != nil {
+	if err := cmp.Or(next.checkOwnRecord(), o.checkFiles(), o.checkDeadlines(config)); err != nil {
 		return err
 	}
-	sameNodes, err := o.node.HasNodes(config.Beacon...)
-	if err == nil && !sameNodes {
-		_, err = o.tryNodes(ctx, config, inForce)
+	if err := config.TryPorts(o.seams.Sockets, inForce.Listen, inForce.StatusListen); err != nil {
+		return err
 	}
-	if err != nil {
+	if _, _, err := o.tryChangedNodes(ctx, config, inForce); err != nil {
 		return err
 	}
 	return o.controls.Parent.CheckSuccessor(ctx)
@@ -89,41 +85,4 @@ func (o *operator) checkDeadlines(next Config) error {
 // timingOf copies what Config.SetDeadlines reads of a chain.
 func timingOf(chain *duty.Chain) *duty.Chain {
 	return &duty.Chain{SlotLength: chain.SlotLength, Deadline: chain.Deadline}
-}
-
-// tryPorts listens for a moment where the next worker would. On a port that we hold, it can try only the host.
-func (o *operator) tryPorts(next, inForce Config) error {
-	if port := portOf(next.Listen); port != "0" && port == portOf(next.StatusListen) &&
-		(next.Listen != inForce.Listen || next.StatusListen != inForce.StatusListen) {
-		return fmt.Errorf("listen and status_listen both have the port %s: give each its own", port)
-	}
-	trial := func(address string) string {
-		if host, port, err := net.SplitHostPort(address); err == nil && (port == portOf(inForce.Listen) || port == portOf(inForce.StatusListen)) {
-			return net.JoinHostPort(host, "0")
-		}
-		return address
-	}
-	err := closeAtOnce(o.seams.Sockets.Listen(trial(next.Listen)))
-	if network, carriesUDP := o.seams.Sockets.(sockets.UDPNetwork); err == nil && carriesUDP {
-		err = closeAtOnce(network.ListenUDP(trial(next.Listen)))
-	}
-	if err != nil {
-		return fmt.Errorf("cannot listen for peers: %w; choose another listen", err)
-	}
-	if err := closeAtOnce(o.seams.Sockets.Listen(trial(next.StatusListen))); err != nil {
-		return fmt.Errorf("cannot serve the status: %w; choose another status_listen", err)
-	}
-	return nil
-}
-
-func portOf(address string) string {
-	_, port, _ := net.SplitHostPort(address) // a trial says what is wrong with it
-	return port
-}
-
-func closeAtOnce(socket io.Closer, err error) error {
-	if err != nil {
-		return err
-	}
-	return socket.Close()
 }

@@ -47,7 +47,7 @@ func (r Restoration) Restore() (restored Restored, err error) {
 	if err != nil {
 		return restored, err
 	}
-	if restored.Contents, err = readBackup(r.Backup, r.Password); err != nil {
+	if restored.Contents, err = sharedb.Read(disk.AlreadyRead(r.Backup, sealed), filepath.Base(r.Backup), r.Password); err != nil {
 		return restored, err
 	}
 	if restored.Unchanged, err = r.isDone(sealed, restored.Contents); restored.Unchanged || err != nil {

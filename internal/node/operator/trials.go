@@ -1,0 +1,161 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/execution"
+)
+
+// trialTimeout is how long the nodes of a new list may take to show that they can serve.
+const trialTimeout = 5 * time.Second
+
+// tryChangedNodes refuses new lists of nodes that are worse than those in force.
+func (o *operator) tryChangedNodes(ctx context.Context, next, inForce Config) (beaconsChanged bool, notes []string, _ error) {
+	sameBeacons, err := o.node.HasNodes(next.Beacon...)
+	if err != nil {
+		return false, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
+	defer cancel()
+	var beacons sync.WaitGroup
+	if !sameBeacons {
+		beacons.Go(func() { notes, err = o.tryNodes(ctx, next, inForce) })
+	}
+	executionErr := o.tryExecutionNodes(ctx, next, inForce)
+	beacons.Wait()
+	return !sameBeacons, notes, cmp.Or(err, executionErr)
+}
+
+// tryExecutionNodes refuses a new list in which no node has a recent head, while one of the present list has.
+func (o *operator) tryExecutionNodes(ctx context.Context, next, inForce Config) error {
+	if slices.Equal(next.ExecutionURLs(), inForce.ExecutionURLs()) {
+		return nil
+	}
+	configs, errs := []Config{inForce, next}, make([]error, 2)
+	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = o.findExecutionHead(ctx, configs[i]) })
+	if errs[0] == nil && errs[1] != nil {
+		return fmt.Errorf("no execution node of the new list can serve, so keep the present one in execution: %w", errs[1])
+	}
+	return nil
+}
+
+// findExecutionHead fails unless one execution node has a head of this epoch or the last.
+func (o *operator) findExecutionHead(ctx context.Context, c Config) error {
+	nodes, err := o.executionNodes(c)
+	if err != nil {
+		return err
+	}
+	errs, chain, clock := make([]error, len(nodes)), o.Chain(), anchor.NewClock(o.pinned.confirmed())
+	fanout.Over(len(errs), len(errs), func(i int) {
+		defer nodes[i].Close()
+		var head execution.Block
+		head, errs[i] = nodes[i].Head(ctx)
+		if errs[i] == nil && chain != nil && chain.Start(chain.FirstSlot(clock.Epoch(head.Time)+2)).Before(o.Now()) {
+			errs[i] = fmt.Errorf("execution node %s has had no block since epoch %d", nodes[i].Name(), clock.Epoch(head.Time))
+		}
+	})
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return errors.Join(errs...)
+}
+
+// tryNodes refuses a list of beacon nodes that would stop the signing. It returns a note on each node that fails.
+func (o *operator) tryNodes(ctx context.Context, next, inForce Config) (notes []string, _ error) {
+	errs := make([]error, len(next.Beacon))
+	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = o.tryNode(ctx, next.Beacon[i]) })
+	for i, err := range errs {
+		harmful := errors.Is(err, beacon.ErrWrongNetwork) || errors.Is(err, errNodeClock)
+		if harmful && !slices.Contains(inForce.Beacon, next.Beacon[i]) {
+			return nil, err
+		}
+		if err != nil {
+			notes = append(notes, fmt.Sprintf("a listed node cannot serve now, and we keep trying it: %v", err))
+		}
+	}
+	oneServesNow := slices.ContainsFunc(o.node.Health(), func(h beacon.Health) bool { return h.Problem == "" && !o.isStuck(h) })
+	if oneServesNow && !slices.Contains(errs, nil) {
+		const advice = "keep the present node listed until a new one is in sync"
+		return nil, fmt.Errorf("no node of the new list can serve, so %s: %w", advice, errors.Join(errs...))
+	}
+	return notes, nil
+}
+
+var errNodeClock = errors.New("such a node stops the signing; check the time service on both machines")
+
+// tryNode returns why a node cannot serve now. It uses a client of its own, so that the trial leaves no trace.
+func (o *operator) tryNode(ctx context.Context, address string) error {
+	node, err := o.newBeaconClient(address)
+	if err != nil {
+		return err
+	}
+	spec := o.pinned.spec.Load()
+	if spec == nil {
+		return nil // there is nothing yet to hold the node against
+	}
+	node.Require(o.record.Network, *spec)
+	if _, err := node.Chain(ctx); err != nil {
+		return err
+	}
+	asked := o.Now()
+	readings, err := node.ReadClocks(ctx) // a node that is not in sync still tells the time
+	answered := o.Now()
+	for _, r := range readings {
+		if r.Contradicts(asked, answered, 2*o.config.MaxClockSkew) {
+			return fmt.Errorf("beacon node %s shows %s, and our clock %s: %w", node.Health()[0].Address,
+				r.Date.UTC().Format(time.DateTime), answered.UTC().Format(time.DateTime), errNodeClock)
+		}
+		if offset, vetoes := o.findVeto(ctx, node, r, asked, answered); vetoes {
+			return fmt.Errorf("the clock of beacon node %s is off by %v or more: %w", node.Health()[0].Address,
+				offset.Abs().Round(10*time.Millisecond), errNodeClock)
+		}
+	}
+	if health := node.Health()[0]; err == nil && o.isStuck(health) {
+		return fmt.Errorf("beacon node %s has had no block since slot %d", health.Address, health.Head)
+	}
+	return err
+}
+
+func (o *operator) isStuck(node beacon.Health) bool {
+	chain := o.Chain()
+	if chain == nil {
+		return false
+	}
+	present, _ := chain.SlotAt(o.Now())
+	return node.Stuck(chain, present)
+}
+
+// findVeto reports whether the clock of a client's only node would have a veto, given a first reading.
+// A Date header is cut to the second. So a node that has shown another second than ours is read for a second more.
+func (o *operator) findVeto(ctx context.Context, node *beacon.Client, r beacon.ClockReading, asked, answered time.Time,
+) (offset time.Duration, vetoes bool) {
+	const pause = 20 * time.Millisecond
+	if r.LeastOffset(asked, answered) == 0 {
+		return 0, false
+	}
+	for until := time.Now().Add(time.Second + 2*pause); ; {
+		// The readings may all miss the node's tick by a pause, and the running operator's need not.
+		offset = r.LeastOffset(asked, answered)
+		if recovery.ClockAt(0, "", offset+pause).Vetoes || recovery.ClockAt(0, "", offset-pause).Vetoes {
+			return offset, true
+		}
+		if time.Now().After(until) || !wait.Sleep(ctx, pause) {
+			return 0, false
+		}
+		before := o.Now()
+		if readings, _ := node.ReadClocks(ctx); len(readings) > 0 && readings[0].Answered != r.Answered {
+			r, asked, answered = readings[0], before, o.Now()
+		}
+	}
+}
