@@ -1,11 +1,14 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -24,6 +27,7 @@ The operator may be running. FILE is encrypted with the vault's password, which 
 Settings that only flags or variables give are not in it.
 After each change of its shares, the operator's status asks for a backup until this command has run.
 FILE is replaced only if it is an earlier backup of this operator: one with a share that keys.vault lacks is kept.
+So is one with an erased share, while the running operator has validators that cannot sign.
 "splitkey restore" makes an operator's folder from FILE.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -35,7 +39,11 @@ FILE is replaced only if it is an earlier backup of this operator: one with a sh
 			if err != nil {
 				return err
 			}
-			copied, err := operator.BackUp(o.dir, args[0], password)
+			backUp, inOutage := operator.BackUp, o.inOutage(cmd.Context())
+			if inOutage {
+				backUp = operator.BackUpInOutage
+			}
+			copied, err := backUp(o.dir, args[0], password)
 			if err != nil {
 				return err
 			}
@@ -43,6 +51,9 @@ FILE is replaced only if it is an earlier backup of this operator: one with a sh
 			// Lacking goes by this folder's logs, which are as old as its vault.
 			advice := "Move it off this machine. Destroy older backups only once the running operator has caught up, " +
 				"and its status warns of neither uncleared nor lacking_shares: a restored folder cannot tell what it lacks."
+			if inOutage {
+				advice = "Some validators cannot sign, so KEEP YOUR OTHER BACKUPS until they do: their shares may be needed."
+			}
 			if copied.Lacking > 0 {
 				advice = fmt.Sprintf("It lacks the shares of %s, so KEEP YOUR OTHER BACKUPS: one may have them.",
 					cli.Counted(copied.Lacking, "validator"))
@@ -57,4 +68,18 @@ FILE is replaced only if it is an earlier backup of this operator: one with a sh
 	}
 	cli.Returns[backupResult](cmd)
 	return cmd
+}
+
+// inOutage reports whether an operator runs, and cannot say that its committees have enough members.
+func (o *options) inOutage(ctx context.Context) bool {
+	client, err := operator.Find(o.dir)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	status, err := client.Status(ctx)
+	return err != nil || slices.ContainsFunc(status.Problems, func(c monitor.Concern) bool {
+		return slices.Contains([]monitor.ConcernName{"validators_stopped", "no_links", "alone"}, c.Name)
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -151,13 +152,10 @@ func (o *options) serve(
 	return nil
 }
 
-// stoppedSuffix ends the name of a definition that is no longer served. It tells a repeated --stop from a mistyped one.
-const stoppedSuffix = ".stopped"
-
 func (o *options) stopServing(cmd *cobra.Command, name string) error {
 	file := filepath.Base(name + ".json")
 	if !o.has(filepath.Join(operator.PoolsDir, file)) {
-		if o.has(filepath.Join(operator.PoolsDir, file+stoppedSuffix)) {
+		if o.has(filepath.Join(operator.PoolsDir, file+logkeeper.StoppedSuffix)) {
 			cli.Say(cmd, "Requests from %s are refused already.", name)
 			return nil
 		}
@@ -165,7 +163,7 @@ func (o *options) stopServing(cmd *cobra.Command, name string) error {
 	}
 	fs, err := disk.OS(o.path(operator.PoolsDir))
 	if err == nil {
-		err = errors.Join(fs.Rename(file, file+stoppedSuffix), fs.SyncDir())
+		err = errors.Join(fs.Rename(file, file+logkeeper.StoppedSuffix), fs.SyncDir())
 	}
 	if err == nil {
 		cli.Say(cmd, "Requests from %s are now refused. Any validators that it still has here keep running, "+

@@ -15,7 +15,7 @@ type folder string
 
 // OS returns a folder of the real file system. If there is none it makes one, durably, for its owner alone.
 func OS(dir string) (FS, error) {
-	info, err := os.Stat(dir)
+	info, err := stat(dir)
 	parent := filepath.Dir(filepath.Clean(dir))
 	switch {
 	case err == nil && info.IsDir():
@@ -36,6 +36,17 @@ func OS(dir string) (FS, error) {
 		return nil, err
 	}
 	return folder(dir), nil
+}
+
+// stat is os.Stat, but a link that leads nowhere does not count as a free name.
+func stat(dir string) (os.FileInfo, error) {
+	info, err := os.Stat(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		if target, notLink := os.Readlink(filepath.Clean(dir)); notLink == nil {
+			return nil, fmt.Errorf("%s is a link to %s, which is missing: see that its disk is mounted", dir, target)
+		}
+	}
+	return info, err
 }
 
 func (d folder) path(name string) string { return filepath.Join(string(d), name) }

@@ -11,7 +11,7 @@ var errReadOnly = errors.New("the folder was opened only to be read")
 
 // ReadOnly is OS for a caller that must change nothing. A missing folder is not made, and seems empty.
 func ReadOnly(dir string) (FS, error) {
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+	if _, err := stat(dir); !errors.Is(err, os.ErrNotExist) {
 		if _, err := OS(dir); err != nil {
 			return nil, err
 		}

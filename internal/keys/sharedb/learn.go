@@ -117,6 +117,10 @@ func (c *Contents) CheckFits(s *manifest.Sharing) error {
 		return nil
 	}
 	if s.ValidatorParameters != v.Newest().ValidatorParameters || s.ValidatorID != v.Newest().ValidatorID {
+		if v.Newest().IsStop() {
+			return errors.New("we have served this key for a pool that has stopped it: " +
+				"run `splitkey pool discard`, and choose a committee without us")
+		}
 		return errors.New("we serve this key as another validator")
 	}
 	same := v.Latest(s.Generation)

@@ -70,3 +70,15 @@ func (c *Contents) outdatesPending(p *PendingShare, log Log) bool {
 	log.Reach = min(log.Reach, c.Pools[p.Pool].CopiedAt)
 	return p.HasExpired(log) || isFreed(log.Final, &p.Sharing)
 }
+
+// HasErasedAnyOf reports whether a copy has a share that these contents have erased.
+func (c *Contents) HasErasedAnyOf(other *Contents) bool {
+	for _, v := range other.Validators {
+		for i := range v.Generations {
+			if theirs := &v.Generations[i]; theirs.Share != nil && c.hasErased(theirs) {
+				return true
+			}
+		}
+	}
+	return false
+}

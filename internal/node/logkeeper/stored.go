@@ -2,12 +2,17 @@ package logkeeper
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
+
+// StoppedSuffix ends the name of a definition that is no longer served.
+const StoppedSuffix = ".stopped"
 
 // Stored is what a pool's files say of its log.
 type Stored struct {
@@ -16,11 +21,16 @@ type Stored struct {
 }
 
 // StoredLogs returns what the final records in a Keeper's folder fold to, by the pool's id. It changes nothing, so a
-// Keeper may be running. A log that cannot be read is left out.
+// Keeper may be running. A log that cannot be read is left out, and that of a pool which is no longer served is not.
 // self is the operator's identity, and the genesis time is the one that it has confirmed.
 func StoredLogs(folder string, self manifest.Key, genesis uint32) map[manifest.Digest]Stored {
 	logs := map[manifest.Digest]Stored{}
-	for _, path := range manifest.Files(folder) {
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		path := filepath.Join(folder, entry.Name())
+		if filepath.Ext(strings.TrimSuffix(path, StoppedSuffix)) != ".json" {
+			continue
+		}
 		if log, err := storedLog(path, self, genesis); err == nil {
 			logs[log.Final.Pool] = log
 		}

@@ -32,6 +32,16 @@ type Backup struct {
 // BackUp copies an operator's vault and settings to a file, opens that copy, and notes what it holds.
 // The operator may be running. BackUp replaces only an earlier backup of the same operator.
 func BackUp(dir, path string, password vault.Password) (Backup, error) {
+	return backUp(dir, path, password, false)
+}
+
+// BackUpInOutage is BackUp while some of the operator's validators cannot sign. Their newest shares may be lost at other
+// members, and only older ones can then bring them back. So it replaces no file that has an erased share.
+func BackUpInOutage(dir, path string, password vault.Password) (Backup, error) {
+	return backUp(dir, path, password, true)
+}
+
+func backUp(dir, path string, password vault.Password, keepsErased bool) (Backup, error) {
 	original := filepath.Join(dir, sharedb.File)
 	before, _ := os.ReadFile(original) // OpenShareDB explains a failure
 	db, err := OpenShareDB(dir, password)
@@ -39,7 +49,7 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 		return Backup{}, err
 	}
 	logs := storedLogs(dir, db.Contents())
-	if err := checkReplaceable(path, original, password, db.Contents(), logs); err != nil {
+	if err := checkReplaceable(path, original, password, db.Contents(), logs, keepsErased); err != nil {
 		return Backup{}, fmt.Errorf("%s was left as it is: %w; name another file", path, err)
 	}
 	enclosed, err := filesToEnclose(dir)
@@ -120,7 +130,7 @@ func hasAnotherPassword(path string, before []byte, password vault.Password) boo
 }
 
 func checkReplaceable(
-	path, original string, password vault.Password, present *sharedb.Contents, logs map[manifest.Digest]sharedb.Log,
+	path, original string, password vault.Password, present *sharedb.Contents, logs map[manifest.Digest]sharedb.Log, keepsErased bool,
 ) error {
 	if err := disk.CheckReplaceable(path); err != nil {
 		return err
@@ -146,6 +156,9 @@ func checkReplaceable(
 	if !present.Outdates(other, logs) {
 		return fmt.Errorf("it has shares or signing limits that %s lacks, so it may be the later of the two. "+
 			"Keep it, and restore it if this operator is back from an old disk", sharedb.File)
+	}
+	if keepsErased && present.HasErasedAnyOf(other) {
+		return errors.New("it has erased shares, which may yet be needed while some validators cannot sign. Keep it until they do")
 	}
 	return nil
 }
