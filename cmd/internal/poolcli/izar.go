@@ -310,8 +310,8 @@ func (p openPool) register(ctx context.Context, capEther uint16, timing requests
 		return fmt.Errorf("%s must wait for %s: run %s, and then this again",
 			cli.Counted(left, "validator"), cli.Counted(keyless, "key"), izarStep("create --planned", capEther))
 	case plan.Unseen() != nil:
-		return fmt.Errorf("nothing is written for %v or its sources, since fewer than three of its members show its key: "+
-			"see that they run, and run this again", plan.Unseen())
+		return fmt.Errorf("nothing is written for %v or its sources, since fewer than three of its members show that they can sign: "+
+			"see `splitkey pool status`, and run this again", plan.Unseen())
 	case left > 0:
 		return fmt.Errorf("--first-only leaves out %s: %s lists them", cli.Counted(left, "validator"), izarStep("check", capEther))
 	case len(all) == 0:

@@ -1,6 +1,7 @@
 package poolcli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,6 +117,7 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, ask
 				return err
 			}
 			chain.Forget(stakes)
+			_, chain.Public = p.Definition().Network.Known()
 			all, err := p.askEach(chain, stakes, ask)
 			if err == nil && len(all) > 0 {
 				err = p.priceAndWrite(ctx, kind, all, *fee)
@@ -130,13 +132,14 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, ask
 }
 
 // chooseStakes returns the validators with these keys, each once. With no keys it returns all that are not leaving.
+// A stopped validator counts only if it is named.
 func chooseStakes(chain *requests.Chain, keys []tbls.PublicKey) (chosen []*requests.Stake, _ error) {
 	wanted := map[tbls.PublicKey]bool{}
 	for _, key := range keys {
 		wanted[key] = true
 	}
-	for _, s := range chain.Stakes {
-		if wanted[s.Key] || len(keys) == 0 && !s.Status.Leaving() {
+	for _, s := range slices.Concat(chain.Stakes, chain.Stopped) {
+		if wanted[s.Key] || len(keys) == 0 && !s.Stopped && !s.Status.Leaving() {
 			chosen = append(chosen, s)
 			delete(wanted, s.Key)
 		}
@@ -147,6 +150,7 @@ func chooseStakes(chain *requests.Chain, keys []tbls.PublicKey) (chosen []*reque
 		}
 		return nil, fmt.Errorf("%v is no validator of this pool, or the chain does not have it yet", key)
 	}
+	slices.SortFunc(chosen, func(a, b *requests.Stake) int { return cmp.Compare(a.Index, b.Index) })
 	return chosen, nil
 }
 
@@ -186,8 +190,16 @@ func (p openPool) priceAndWrite(ctx context.Context, kind string, all []requests
 	if err != nil {
 		return err
 	}
-	if err := p.writeRequests(kind, chainID, all); err != nil {
+	var first []requests.Request
+	for _, r := range all {
+		first = append(first, r.First...)
+	}
+	if err := p.writeRequests(kind, chainID, slices.Concat(first, all)); err != nil {
 		return err
+	}
+	if len(first) > 0 {
+		cli.Say(p.cmd, "Keep their order: they begin by giving the target %s for Izar, for no fee. Then run `splitkey pool izar check`.",
+			cli.Counted(len(first), "source"))
 	}
 	cli.Say(p.cmd, "Each pays a fee of %d wei, and fails if the contract's price has passed that by then.", fee)
 	return nil

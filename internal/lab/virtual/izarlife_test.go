@@ -119,7 +119,7 @@ func TestIzarKeysThatAreNotRegisteredForbidNoStop(t *testing.T) {
 	virtual.Run(t, beforeIzar(14, 60), func(n *virtual.Network) {
 		n.RunTo(0.7)
 		secrets, keys := importNew(n, 1)
-		n.Pool.Do(makeIzarKeys(16, time.Minute, keys...))
+		n.Pool.Do(makeIzarKeys(32, time.Minute, keys...))
 		n.RunTo(28.7)
 		n.Pool.Do(stopImported(secrets))
 		if stakes := must(readStakes(n)); len(stakes.Stakes) != 1 || stakes.Unknown > 0 {

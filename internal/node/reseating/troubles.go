@@ -14,9 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// renewalNotice is how long before a key's end a person is told. A key that was made for less is told of at three quarters.
-const renewalNotice = 180 * 24 * time.Hour
-
 // Trouble is something about one validator's leanXMSS key that a person should know.
 type Trouble struct {
 	Validator tbls.PublicKey `json:"pubkey"`
@@ -110,16 +107,14 @@ func (a *Agent) whoLacks(validatorID sharedb.ValidatorID) string {
 
 func (a *Agent) whyRenew(validatorID sharedb.ValidatorID, c *izarkey.Certificate) string {
 	if chain := a.Host.Chain(); chain != nil {
-		layout := c.Charter.Layout
-		end := chain.Start(min(chain.FirstSlot(duty.Epoch(layout.End())), duty.Slot(c.VRFFrom+c.VRFSlots)))
-		life := end.Sub(chain.Start(chain.FirstSlot(duty.Epoch(layout.Anchor))))
-		if end.Sub(a.Host.Now()) < min(renewalNotice, life/4) {
-			return "it runs out on " + end.UTC().Format(time.DateOnly)
+		start := func(epoch uint64) time.Time { return chain.Start(chain.FirstSlot(duty.Epoch(epoch))) }
+		if from, end := c.Life(chain.SlotsPerEpoch, chain.SlotLength); a.Host.Now().After(start(from)) {
+			return "it runs out on " + start(end).UTC().Format(time.DateOnly)
 		}
 	}
 	if log := a.Logs.Final(validatorID.Pool); log != nil {
-		if lineups, err := c.Lineups(log, log.Validator(validatorID.Number)); err == nil && lineups.SeatsWithLeavers() > 1 {
-			return fmt.Sprintf("members have left %d of its seats, and three seats' secrets are the whole key", lineups.SeatsWithLeavers())
+		if lineups, err := c.Lineups(log, log.Validator(validatorID.Number)); err == nil {
+			return lineups.WhyWorn()
 		}
 	}
 	return ""

@@ -4,15 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/requests"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // ceremonyTime is how long a ceremony's mandate counts. A large pool's last ceremonies begin weeks after its first.
@@ -55,7 +59,7 @@ func (p *Pool) MakeIzarKeys(ctx context.Context, keys []tbls.PublicKey, options 
 	if err := poolstate.CheckCeremonyTerms(p.Definition().Network, terms); err != nil {
 		return nil, err
 	}
-	return maker.Make(ctx, izarkeys.Request{Validators: validators, Terms: terms, Mandates: func() ([]mandate.Mandate, error) {
+	return p.makeKeys(ctx, maker, izarkeys.Request{Validators: validators, Terms: terms, Mandates: func() ([]mandate.Mandate, error) {
 		file, err := p.draft(mandate.Order{Ceremony: terms})
 		if err != nil {
 			return nil, err
@@ -82,9 +86,42 @@ func (p *Pool) MakeMandatedIzarKeys(ctx context.Context, mandates []mandate.Mand
 	if err != nil {
 		return nil, err
 	}
-	return maker.Make(ctx, izarkeys.Request{
+	return p.makeKeys(ctx, maker, izarkeys.Request{
 		Validators: validators, Terms: mandates[0].Ceremony, Mandates: func() ([]mandate.Mandate, error) { return mandates, nil },
 	})
+}
+
+// makeKeys begins no ceremony whose key could not sign at the fork, since a validator's key is never replaced.
+// It still collects the keys that exist.
+func (p *Pool) makeKeys(ctx context.Context, maker izarkeys.Pool, request izarkeys.Request) (*report.Outcome, error) {
+	request.Barred = map[tbls.PublicKey]error{}
+	seats := p.askSeats(ctx, request.Validators)
+	for _, v := range request.Validators {
+		if standing := survey.EvidenceOf(v, seats[v.PublicKey]).Standing(0, false); standing.IsBarred() {
+			request.Barred[v.PublicKey] = standing.Err()
+		}
+	}
+	mandates := request.Mandates
+	request.Mandates = func() ([]mandate.Mandate, error) {
+		if err := p.checkOutlastsFork(ctx, request.Terms); err != nil {
+			return nil, err
+		}
+		return mandates()
+	}
+	return maker.Make(ctx, request)
+}
+
+func (p *Pool) checkOutlastsFork(ctx context.Context, terms *mandate.Ceremony) error {
+	chain, err := p.Chain(ctx)
+	if err != nil {
+		return fmt.Errorf("we cannot tell whether the keys would last until Izar: %w", err)
+	}
+	key := survey.Evidence{XMSSEnd: p.State().EpochAt(time.Now()) + duty.Epoch(terms.Epochs())}
+	if fork := requests.ForkEpoch(chain, duty.Izar); fork != requests.Undated && key.Standing(fork, true) == survey.Spent {
+		return fmt.Errorf("the keys would run out in epoch %d, and Izar comes in epoch %d. A validator's key is never replaced, "+
+			"so none was begun: raise --leaves, lower --width, or wait", key.XMSSEnd, fork)
+	}
+	return nil
 }
 
 // AbandonCeremonies has these validators' members erase their unfinished ceremonies. It never touches a certified key.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -16,79 +18,104 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/requests"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
-// staking returns the validators that the pool runs, each with its leanXMSS key if this folder has one, and the stopped
-// ones that have such a key. It also returns the running validators that have keys. It needs the log read.
-func (p *Pool) staking() (all []requests.Validator, keyed []*validator, _ error) {
-	keys, err := izarkeys.Load(p.folder.Path(""))
-	if err != nil {
-		return nil, nil, err
-	}
-	keyOf := map[tbls.PublicKey]*izarkeys.Key{}
-	for i := range keys {
-		keyOf[keys[i].Validator()] = &keys[i]
-	}
-	counts := func(v *validator) bool { return !v.GivenUp && !v.HasLeft() || v.Stopped() && keyOf[v.PublicKey] != nil }
-	counted, err := planner.Find(filter(p.State().InOrder(), counts), nil)
-	all = make([]requests.Validator, len(counted))
-	for i, v := range counted {
-		all[i] = requests.Validator{Key: v.PublicKey, Members: v.Members(), Halted: v.Halted, Stopped: v.Stopped()}
-		key := keyOf[v.PublicKey]
-		if key == nil {
-			continue
-		}
-		if err := key.CheckMakers(p.folder.Path(""), p.State(), v); err != nil {
-			return nil, nil, err
-		}
-		all[i].XMSS, all[i].XMSSEnd = new(key.Registration()), duty.Epoch(key.Certificate.Charter.Layout.End())
-		if !v.Stopped() {
-			keyed = append(keyed, v)
-		}
-	}
-	return all, keyed, err
+// seating has the present members' seats of some validators.
+type seating = map[tbls.PublicKey][]report.Seat
+
+func (p *Pool) askSeats(ctx context.Context, validators []*validator) seating {
+	conns := p.Caller().Connect(ctx, nil)
+	defer conns.Close()
+	seats := seating{}
+	survey.Census(conns, slices.Values(validators), func(k *survey.Key) { seats[k.PublicKey] = k.Seats() })
+	return seats
 }
 
-// ConfirmedStaking returns the pool's validators, with what the members say of each leanXMSS key. It needs the log read.
-// Months may lie between a ceremony and the fork, and until then no duty shows that they still hold it.
+// ConfirmedStaking returns the pool's validators, with what the members say of their keys. It needs the log read.
+// Months may lie between a ceremony and the fork, and until then no duty shows that they still hold a leanXMSS key.
+// It asks about every validator, since the members may have begun a key that this folder lacks.
 func (p *Pool) ConfirmedStaking(ctx context.Context) ([]requests.Validator, error) {
-	return p.confirmStaking(ctx, izarkeys.Pool{Caller: p.Caller()})
+	seated := filter(p.State().InOrder(), (*validator).HasSeats)
+	var seats seating
+	var asking sync.WaitGroup // so that a silent operator is awaited only once
+	asking.Go(func() { seats = p.askSeats(ctx, seated) })
+	custodies := izarkeys.Pool{Caller: p.Caller()}.Custodies(ctx, seated)
+	asking.Wait()
+	keys, err := p.loadIzarKeys()
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	return p.staking(keys, seats, custodies)
 }
 
-// Staking is ConfirmedStaking on the look's connections.
-func (l Look) Staking() ([]requests.Validator, error) {
-	return l.c.confirmStaking(l.c.ctx, izarkeys.Pool{Caller: l.Caller(), Silent: l.c.silent})
+// Staking is ConfirmedStaking for a summary that is at hand. It asks only about this folder's leanXMSS keys.
+func (l Look) Staking(summary report.Summary) ([]requests.Validator, error) {
+	keys, err := l.c.loadIzarKeys()
+	if err != nil {
+		return nil, err
+	}
+	seats := make(seating, len(summary.Validators))
+	for i := range summary.Validators {
+		seats[summary.Validators[i].PublicKey] = summary.Validators[i].Seats
+	}
+	keyed := filter(l.State().InOrder(), func(v *validator) bool { return v.HasSeats() && keys[v.PublicKey] != nil })
+	all, err := l.c.staking(keys, seats, izarkeys.Pool{Caller: l.Caller(), Silent: l.c.silent}.Custodies(l.c.ctx, keyed))
+	return all, cmp.Or(err, l.c.ctx.Err())
 }
 
-func (p *Pool) confirmStaking(ctx context.Context, members izarkeys.Pool) ([]requests.Validator, error) {
-	all, keyed, err := p.staking()
-	if err != nil || len(keyed) == 0 {
-		return all, err
+func (p *Pool) loadIzarKeys() (map[tbls.PublicKey]*izarkeys.Key, error) {
+	keys, err := izarkeys.Load(p.folder.Path(""))
+	byValidator := map[tbls.PublicKey]*izarkeys.Key{}
+	for i := range keys {
+		byValidator[keys[i].Validator()] = &keys[i]
 	}
-	isMoving := map[tbls.PublicKey]bool{} // a newcomer may not have its part yet
-	for _, v := range keyed {
-		isMoving[v.PublicKey] = v.NextGeneration() > 1 && v.Newest().FirstEpoch >= p.State().EpochAt(time.Now())
-	}
-	custodies := members.Custodies(ctx, keyed)
-	for i := range all {
-		v := &all[i]
-		custody, asked := custodies[v.Key]
-		if !asked {
-			continue
+	return byValidator, err
+}
+
+// staking returns the validators that the pool runs, and the stopped ones that have a leanXMSS key.
+func (p *Pool) staking(
+	keys map[tbls.PublicKey]*izarkeys.Key, seats seating, custodies map[tbls.PublicKey]izarkeys.Custody,
+) ([]requests.Validator, error) {
+	counts := func(v *validator) bool { return !v.GivenUp && !v.HasLeft() || v.Stopped() && keys[v.PublicKey] != nil }
+	counted, err := planner.Find(filter(p.State().InOrder(), counts), nil)
+	all := make([]requests.Validator, len(counted))
+	for i, v := range counted {
+		all[i] = requests.Validator{Key: v.PublicKey, Members: v.Members(), Evidence: survey.EvidenceOf(v, seats[v.PublicKey])}
+		custody := custodies[v.PublicKey]
+		if key := keys[v.PublicKey]; key == nil {
+			all[i].XMSSBegun = custody.Holders > 1 || custody.Making > 1
+		} else if err := p.addIzarKey(&all[i], v, key, custody); err != nil {
+			return nil, err
 		}
-		if custody.Key != v.XMSS.Key {
-			custody.Holders, custody.Lacking = 0, cluster.Union(custody.Lacking, custody.Ready)
-		}
-		v.XMSSLacking = custody.Lacking
-		v.XMSSUnseen = custody.Holders < txmss.Threshold
-		v.XMSSLost = custody.Answered-custody.Holders > txmss.Members-txmss.Threshold && !isMoving[v.Key]
 	}
-	return all, ctx.Err()
+	return all, err
 }
 
-// checkIzarKeysAllowStop refuses to stop a validator whose leanXMSS key is registered, or in force. Its keystore would
-// sign nothing under Izar, and nothing undoes a stop. Another copy of the folder may have made the key, so we ask the members.
+func (p *Pool) addIzarKey(to *requests.Validator, v *validator, key *izarkeys.Key, custody izarkeys.Custody) error {
+	lineups, err := key.Lineups(p.folder.Path(""), p.State(), v)
+	if err != nil {
+		return err
+	}
+	renewFrom, end := key.Certificate.Life(uint64(p.Definition().ChainSpec.SlotsPerEpoch), p.slotLength())
+	to.XMSS, to.XMSSEnd = new(key.Registration()), duty.Epoch(key.Certificate.Charter.Layout.End())
+	to.Renewal = &requests.Renewal{From: duty.Epoch(renewFrom), By: duty.Epoch(end), Worn: lineups.WhyWorn()}
+	if custody.Key != to.XMSS.Key {
+		custody.Holders, custody.Ready, custody.Lacking = 0, nil, cluster.Union(custody.Lacking, custody.Ready)
+	}
+	_, copyErr := os.Stat(key.TablePath(p.folder.Path("")))
+	lacksTable := len(custody.Lacking) == txmss.Members && errors.Is(copyErr, os.ErrNotExist)
+	lacksSecrets := custody.Answered-custody.Holders > txmss.Members-txmss.Threshold
+	isMoving := v.NextGeneration() > 1 && v.Newest().FirstEpoch >= p.State().EpochAt(time.Now()) // a newcomer may not have its part yet
+	to.XMSSLacking, to.XMSSUnseen, to.XMSSLost = custody.Lacking, len(custody.Ready) < txmss.Threshold, (lacksSecrets || lacksTable) && !isMoving
+	return nil
+}
+
+// checkIzarKeysAllowStop refuses to stop a validator whose leanXMSS key is in force, registered, or in a written registration.
+// Its keystore would sign nothing under Izar, and nothing undoes a stop.
+// Another copy of the folder may have made the key, so we ask the members.
 func (p *Pool) checkIzarKeysAllowStop(ctx context.Context, validators []*validator) error {
 	chain, chainErr := p.Chain(ctx)
 	var rules *duty.Rules
@@ -122,6 +149,9 @@ func (p *Pool) checkIzarKeysAllowStop(ctx context.Context, validators []*validat
 		if rules.HashBased || slices.ContainsFunc(registrations, func(r beacon.PQRegistration) bool { return r.Key == key }) {
 			return fmt.Errorf("validator %v: under Izar only its leanXMSS key signs for it, and that cannot leave its members; "+
 				"nothing was changed. To leave the pool, consolidate it into another validator, or run `splitkey pool request exit`", validator)
+		}
+		if err := requests.CheckNeverWritten(p.folder.Path(""), key); err != nil {
+			return fmt.Errorf("validator %v: %w; nothing was changed", validator, err)
 		}
 	}
 	return nil

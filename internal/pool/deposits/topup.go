@@ -18,7 +18,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -51,13 +50,13 @@ func ChooseTopUps(
 }
 
 func checkTopUp(k *survey.Key, state beacon.ValidatorState) error {
-	switch {
+	switch standing := k.BLSStanding(); {
 	case k.GivenUp:
 		return errors.New("the log has given it up: take it back with `splitkey pool refresh`")
 	case state.Status == "":
 		return errors.New("the chain does not know it yet: wait until its first deposit has left the queue")
-	case k.Halted && state.Status.Staked(): // with less than a full stake, it needs a top-up before it can exit
-		return poolstate.ErrHalted
+	case standing.IsBarred() && state.Status.Staked(): // with less than a full stake, it needs a top-up before it can exit
+		return standing.Err()
 	case state.Status.Leaving():
 		return fmt.Errorf("it is %.30s, so it would stake no further deposit", state.Status)
 	case !k.Imported() && state.Credentials.Address() != k.Credentials.Address():

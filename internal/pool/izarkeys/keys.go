@@ -49,13 +49,14 @@ func (k *Key) verify() error {
 	return err
 }
 
-// CheckMakers fails unless a log has the key's makers as its validator's committee. Any four keys can sign a certificate.
-func (k *Key) CheckMakers(poolDir string, log *poolstate.State, v *poolstate.Validator) error {
-	if _, err := k.Certificate.Lineups(log, v); err != nil {
-		return fmt.Errorf("%s: %w. Never register that key: move the file away, and find out who has put it there",
+// Lineups fails unless a log has the key's makers as its validator's committee. Any four keys can sign a certificate.
+func (k *Key) Lineups(poolDir string, log *poolstate.State, v *poolstate.Validator) (izarkey.Lineups, error) {
+	lineups, err := k.Certificate.Lineups(log, v)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w. Never register that key: move the file away, and find out who has put it there",
 			pathOf(poolDir, k.Validator()), err)
 	}
-	return nil
+	return lineups, nil
 }
 
 // TablePath returns where a pool's folder has its copy of the key's table.

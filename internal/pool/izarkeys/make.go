@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -46,6 +47,7 @@ var errPending = errors.New("its ceremony is unfinished")
 type Request struct {
 	Validators []*poolstate.Validator
 	Terms      *mandate.Ceremony
+	Barred     map[tbls.PublicKey]error // why some of the validators must get no key
 	// Mandates is called at most once, when a member first needs an order. Its error ends the command.
 	Mandates func() ([]mandate.Mandate, error)
 }
@@ -93,7 +95,7 @@ func (p Pool) Make(ctx context.Context, request Request) (*report.Outcome, error
 	var pending []*making
 	for _, v := range request.Validators {
 		order, unfit := ceremony.NewOrder(log, v.ValidatorID, request.Terms)
-		pending = append(pending, &making{committee: &committee{Validator: v}, order: order, unfit: unfit})
+		pending = append(pending, &making{committee: &committee{Validator: v}, order: order, unfit: cmp.Or(unfit, request.Barred[v.PublicKey])})
 	}
 	for pause := shortestPause; ; pause = min(pause+pause/4, longestPause) {
 		if time.Since(logRead) > logInterval {

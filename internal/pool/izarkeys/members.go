@@ -221,6 +221,7 @@ func (p Pool) checkCopy(k *Key) error {
 type Custody struct {
 	Key               xmss.PublicKey // that most of them show; zero if none shows one
 	Holders, Answered int
+	Making            int // how many have an unfinished ceremony
 	// Ready say that they could sign with it. Lacking are the others that have answered.
 	Ready, Lacking []cluster.OperatorID
 }
@@ -236,7 +237,7 @@ func (p Pool) Custodies(ctx context.Context, validators []*poolstate.Validator) 
 	ask(conns, committees)
 	custodies := map[tbls.PublicKey]Custody{}
 	for _, c := range committees {
-		custody := Custody{Answered: len(c.standings)}
+		custody := Custody{Answered: len(c.standings), Making: len(c.progress)}
 		certificate, holders := c.certified()
 		if certificate != nil {
 			custody.Key, custody.Holders = certificate.Key, len(holders)

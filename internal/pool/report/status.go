@@ -80,6 +80,8 @@ type ValidatorSummary struct {
 	HeldUntil duty.Epoch `json:"held_until_epoch,omitempty"`
 	// SwitchesAt is the first epoch of a switch that is in the log, and has no certificate yet.
 	SwitchesAt duty.Epoch `json:"switches_at_epoch,omitempty"`
+	// NextMembers are the members after that switch.
+	NextMembers []cluster.OperatorID `json:"-"`
 	// HandoverWaits is what a former member gives as its reason, once that switch is overdue.
 	HandoverWaits string `json:"handover_waits,omitempty"`
 

@@ -1,6 +1,8 @@
 package requests
 
 import (
+	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +18,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/typed"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
@@ -120,6 +123,26 @@ func checkInNoOtherSet(poolDir, kind string, transactions []Transaction) error {
 			if asked[string(t.Data)] {
 				return fmt.Errorf("nothing was written, since %s has one of these already (%s): %w", path, t.What, ErrWrittenBefore)
 			}
+		}
+	}
+	return nil
+}
+
+// CheckNeverWritten fails if a pool's folder has a transaction that registers a leanXMSS key. A wallet may hold it for days.
+func CheckNeverWritten(poolDir string, key xmss.PublicKey) error {
+	sets, err := os.ReadDir(filepath.Join(poolDir, Dir))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for _, set := range sets {
+		path := filepath.Join(poolDir, Dir, set.Name(), TransactionsFile)
+		list, err := os.ReadFile(path)
+		if err != nil && set.IsDir() && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		if bytes.Contains(list, hex.AppendEncode(nil, key[:])) {
+			return fmt.Errorf("%s registers its leanXMSS key for Izar, and nobody signs with that key after a stop. "+
+				"If no wallet will ever send that transaction, delete its folder and run this again", path)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/izar"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // The limits of a balance cap under Izar, in ether.
@@ -17,6 +18,8 @@ const (
 
 	leastStakeGwei      = LeastCap * deposit.GweiPerEther
 	mostCompoundedEther = 2048
+	// slackGwei is the least deposit. Less than that over a cap can only be rewards, which are merely paid out.
+	slackGwei = deposit.GweiPerEther
 )
 
 // Fate is what Izar would do with a validator if it came now.
@@ -41,12 +44,16 @@ const (
 	UnknownKey Fate = "unknown_key"
 	// Its leaves end before the fork: run `plan`, `create` and `register`, which make it a source.
 	KeySpent Fate = "key_spent"
-	// Two members answer without its key, so nobody can sign for its stake: have them restore newer vaults, or run `plan`,
-	// `create` and `register`, which make it a source.
+	// Two members answer without its key, or no table is left, so nobody can sign for its stake: restore those, or run
+	// `plan`, `create` and `register`, which make it a source.
 	KeyLost      Fate = "key_lost"
-	KeyUnseen    Fate = "key_unseen"     // fewer than three members show its key: see that they run
+	KeyUnseen    Fate = "key_unseen"     // fewer than three members show that they can sign: see `pool status`
 	WrongVRFRoot Fate = "wrong_vrf_root" // it could make no valid block: run `register`
 	WrongCap     Fate = "wrong_cap"      // it would take less stake: run `register`
+	// It is halted, being stopped, or live elsewhere: run `plan`, `create` and `register`, which make it a source.
+	NotSigning Fate = "not_signing"
+	// It is stopped, and registered with the key that its members gave up: register another key, or run `pool request exit`.
+	Stranded Fate = "stranded"
 	// Its stake goes to another withdrawal address: run `register`, and find out who sent that request.
 	GivenAway Fate = "given_away"
 	// Exited, since its target does not cross: run `plan`, `create` and `register`.
@@ -70,8 +77,10 @@ var Fates = []FateMeaning{
 	{GivenAway, "consolidated into a validator with ANOTHER WITHDRAWAL ADDRESS, which would get the stake"},
 	{NoAddress, "exited, and THE STAKE LOCKED FOR GOOD: change the credentials from 0x00 to an address first"},
 	{WrongKey, "left with ANOTHER KEY than the members hold"},
-	{KeyLost, "left with A KEY THAT THE MEMBERS HAVE LOST, unless they restore newer vaults"},
-	{KeyUnseen, "left with a key that may be lost: fewer than three members answer and show it"},
+	{KeyLost, "left with A KEY THAT THE MEMBERS HAVE LOST, unless they restore newer vaults, or the table"},
+	{Stranded, "left with A KEY THAT NOBODY SIGNS WITH since the stop: register another key, or run `splitkey pool request exit`"},
+	{NotSigning, "left with members that DO NOT SIGN: the key is halted, being stopped, or live elsewhere"},
+	{KeyUnseen, "left with a key that may be lost: fewer than three members answer and can sign with it"},
 	{KeySpent, "left with a key whose leaves end before the fork"},
 	{UnknownKey, "left with a key of which this folder has no certificate"},
 	{TargetUnsigned, "consolidated into a validator whose registered key the members cannot sign with"},
@@ -118,7 +127,7 @@ type Count struct {
 type Forecast struct {
 	Count
 	NotOnChain int       `json:"not_on_chain"`
-	Validators []Verdict `json:"validators"` // as Chain.Stakes
+	Validators []Verdict `json:"validators"` // by index, and then the stranded ones
 }
 
 // upgrade follows the specification's upgrade_to_izar for the validators that concern a pool.
@@ -127,7 +136,7 @@ type upgrade struct {
 	capEther   uint16 // that the pool wants; zero if any will do
 	registered map[duty.ValidatorIndex]*beacon.PQRegistration
 	filledGwei map[duty.ValidatorIndex]uint64 // what its sources bring each target
-	leftOver   map[duty.ValidatorIndex]bool   // sources that keep a whole stake for lack of room
+	leftOver   map[duty.ValidatorIndex]bool   // sources that keep stake for lack of room
 }
 
 func (c *Chain) upgrade(capEther uint16) *upgrade {
@@ -144,8 +153,7 @@ func (c *Chain) upgrade(capEther uint16) *upgrade {
 		}
 		moved := min(source.weight(), u.room(target))
 		u.filledGwei[target.Index] += moved
-		// Rewards may fill a target before the fork. What they keep out is only paid to the withdrawal address.
-		u.leftOver[source.Index] = moved == 0 || source.weight()-moved >= leastStakeGwei
+		u.leftOver[source.Index] = moved == 0 || source.weight()-moved >= slackGwei
 	}
 	return u
 }
@@ -181,7 +189,7 @@ func (u *upgrade) room(target *Stake) uint64 {
 }
 
 func (u *upgrade) fate(s *Stake) Fate {
-	switch r := u.registered[s.Index]; {
+	switch r, standing := u.registered[s.Index], u.standingAtFork(s); {
 	case s.Status.Leaving() && s.hasAddress():
 		return Leaving
 	case !s.hasAddress():
@@ -190,15 +198,17 @@ func (u *upgrade) fate(s *Stake) Fate {
 		return Unregistered
 	case r.Target != s.Index:
 		return u.sourcesFate(s, r)
-	case s.XMSSLost:
+	case standing == survey.Lost:
 		return KeyLost
-	case s.spent:
+	case standing == survey.Spent:
 		return KeySpent
+	case standing.IsBarred():
+		return NotSigning
 	case s.XMSS == nil:
 		return UnknownKey
 	case r.Key != s.XMSS.Key:
 		return WrongKey
-	case s.XMSSUnseen:
+	case standing == survey.Unseen:
 		return KeyUnseen
 	case r.Slot > u.FinalSlot:
 		return NotFinal
@@ -218,7 +228,7 @@ func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 		return GivenAway
 	case !u.isTarget(target):
 		return TargetUnfit
-	case u.stoppedKeys[u.registered[r.Target].Key], isOurs && (target.XMSS == nil || target.XMSS.Key != u.registered[r.Target].Key):
+	case u.stoppedKeys[u.registered[r.Target].Key], isOurs && (!u.hasLiveKey(target) || target.XMSS.Key != u.registered[r.Target].Key):
 		return TargetUnsigned
 	case u.leftOver[s.Index]:
 		return NoRoom
@@ -252,6 +262,11 @@ func (c *Chain) Forecast(capEther uint16) Forecast {
 		if !fate.IsWell() {
 			f.Troubled++
 		}
+	}
+	for _, s := range c.Stranded() {
+		f.Validators = append(f.Validators, Verdict{Key: s.Key, Index: s.Index, Fate: Stranded})
+		f.Fates[Stranded]++
+		f.Troubled++
 	}
 	return f
 }

@@ -130,7 +130,7 @@ func TestTheSourcesOfAStoppedTargetGetAnother(t *testing.T) {
 		r.validators[0].Stopped = true
 		r.send(r.own(96), r.source(1), r.source(2)) // a file from before the stop
 		r.runTo(5)
-		r.expectFates(96, TargetUnsigned, TargetUnsigned)
+		r.expectFates(96, TargetUnsigned, TargetUnsigned, Stranded)
 		r.register(96)
 		if ether := r.cross(); !slices.Equal(ether, []int{32, 64, 0}) {
 			r.Errorf("after the fork: %v", ether)

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // ClosingEpochs is how long before Izar a public network's registrations should rest. If finality stalls, a
@@ -36,6 +37,7 @@ type Target struct {
 	Unwritten   []*Stake // those of them, and the target itself, that the chain does not have as planned
 
 	roomGwei uint64
+	isUnseen bool
 }
 
 // Unplaced is a validator for which there is no plan.
@@ -57,7 +59,7 @@ func (p *Plan) Keyless() (keys []tbls.PublicKey) {
 // Unseen returns a target that Register passes over since its members do not show its key, or nil.
 func (p *Plan) Unseen() *Stake {
 	for _, t := range p.Targets {
-		if t.XMSSUnseen && len(t.Unwritten) > 0 {
+		if t.isUnseen && len(t.Unwritten) > 0 {
 			return t.Stake
 		}
 	}
@@ -92,7 +94,12 @@ func (c *Chain) Plan(capEther uint16) *Plan {
 		}
 	}
 	for _, address := range addresses {
-		p.pack(byAddress[address])
+		// The favourites spread the keys over the operators, but small ones can leave no room for a large source.
+		stakes := byAddress[address]
+		best := slices.MinFunc([]Plan{p.pack(stakes, p.favourites(stakes)), p.pack(stakes, nil)}, func(a, b Plan) int {
+			return cmp.Or(len(a.Unplaced)-len(b.Unplaced), len(a.Targets)-len(b.Targets))
+		})
+		p.Targets, p.Unplaced = append(p.Targets, best.Targets...), append(p.Unplaced, best.Unplaced...)
 	}
 	return &p.Plan
 }
@@ -103,10 +110,10 @@ func (c *Chain) withKeysRegistered(capEther uint16) *Chain {
 	then.FinalSlot = math.MaxUint64
 	then.Registrations = slices.DeleteFunc(slices.Clone(c.Registrations), func(r beacon.PQRegistration) bool {
 		s := c.stake(r.Validator)
-		return s.XMSS != nil || (s.spent || c.stoppedKeys[r.Key]) && r.Target == r.Validator
+		return c.hasLiveKey(s) || (c.standingAtFork(s).IsBarred() || c.stoppedKeys[r.Key]) && r.Target == r.Validator
 	})
 	for _, s := range c.Stakes {
-		if s.XMSS != nil {
+		if c.hasLiveKey(s) {
 			then.Registrations = append(then.Registrations,
 				beacon.PQRegistration{Validator: s.Index, Target: s.Index, Key: s.XMSS.Key, VRFRoot: s.XMSS.VRFRoot, CapEther: capEther})
 		}
@@ -114,8 +121,8 @@ func (c *Chain) withKeysRegistered(capEther uint16) *Chain {
 	return &then
 }
 
-// pack plans for the validators of one withdrawal address.
-func (p *planning) pack(stakes []*Stake) {
+// pack plans for the validators of one withdrawal address. The favourites are the first to become targets.
+func (p *planning) pack(stakes, favourites []*Stake) (packed Plan) {
 	targets, free := p.keep(stakes)
 	var roomGwei, freeGwei uint64
 	for _, t := range targets {
@@ -129,7 +136,7 @@ func (p *planning) pack(stakes []*Stake) {
 		targets, free = append(targets, t), slices.DeleteFunc(free, func(other *Stake) bool { return other == s })
 		roomGwei, freeGwei = roomGwei+t.roomGwei, freeGwei-s.weight()
 	}
-	for _, s := range p.favourites(stakes) {
+	for _, s := range favourites {
 		if roomGwei < freeGwei && slices.Contains(free, s) {
 			promote(s)
 		}
@@ -138,26 +145,28 @@ func (p *planning) pack(stakes []*Stake) {
 	slices.SortStableFunc(free, func(a, b *Stake) int { return cmp.Compare(b.weight(), a.weight()) })
 	for len(free) > 0 {
 		s := free[0]
-		holds := func(other *Stake) bool { return other.canBeTarget() && p.newTarget(other).roomGwei >= s.weight() }
+		holds := func(other *Stake) bool { return p.canBeTarget(other) && p.newTarget(other).roomGwei >= s.weight() }
 		if at := slices.IndexFunc(targets, func(t *Target) bool { return t.roomGwei >= s.weight() }); at >= 0 {
 			t := targets[at]
 			t.add(s)
 			t.Unwritten, t.roomGwei, free = append(t.Unwritten, s), t.roomGwei-s.weight(), free[1:]
-		} else if s.canBeTarget() {
+		} else if p.canBeTarget(s) {
 			promote(s)
 		} else if at := slices.IndexFunc(free, holds); at >= 0 {
 			promote(free[at])
 		} else {
-			p.Unplaced, free = append(p.Unplaced, Unplaced{s, noTarget}), free[1:]
+			packed.Unplaced, free = append(packed.Unplaced, Unplaced{s, noTarget}), free[1:]
 		}
 	}
-	p.Targets = append(p.Targets, targets...)
+	packed.Targets = targets
+	return packed
 }
 
-const noTarget = "its withdrawal address has no active validator of four members with room for it: see `splitkey pool resize`"
+const noTarget = "its withdrawal address has no active validator of four members that can sign at the fork, and has room for it: " +
+	"see `splitkey pool status` and `splitkey pool resize`"
 
-func (s *Stake) canBeTarget() bool {
-	return len(s.Members) == txmss.Members && s.Status.Active() && !s.spent && !s.Halted
+func (p *planning) canBeTarget(s *Stake) bool {
+	return len(s.Members) == txmss.Members && s.Status.Active() && p.now.standingAtFork(s) == survey.Signs
 }
 
 func (t *Target) add(source *Stake) {
@@ -166,7 +175,7 @@ func (t *Target) add(source *Stake) {
 
 // newTarget gives no room to a validator that is not active yet, since the chain would ignore its sources.
 func (p *planning) newTarget(s *Stake) *Target {
-	t := &Target{Stake: s, PlannedGwei: s.weight()}
+	t := &Target{Stake: s, PlannedGwei: s.weight(), isUnseen: p.now.standingAtFork(s) == survey.Unseen}
 	if capGwei := uint64(p.CapEther) * deposit.GweiPerEther; s.Status.Active() {
 		t.roomGwei = capGwei - min(capGwei, s.weight()+s.LeavingGwei+p.then.filledGwei[s.Index])
 	}
@@ -177,19 +186,23 @@ func (p *planning) newTarget(s *Stake) *Target {
 	return t
 }
 
-// keep returns the validators that have keys, with the sources that the chain rightly has for them, and then all others.
+// keep returns the validators whose keys are made or begun, with the sources that the chain rightly has for them, and
+// then all others.
 func (p *planning) keep(stakes []*Stake) (targets []*Target, free []*Stake) {
 	byIndex := map[duty.ValidatorIndex]*Target{}
 	for _, s := range stakes {
-		if s.XMSS != nil {
+		if (s.XMSS != nil || s.XMSSBegun) && !p.now.standingAtFork(s).IsBarred() {
 			byIndex[s.Index] = p.newTarget(s)
 			targets = append(targets, byIndex[s.Index])
 		}
 	}
 	for _, s := range stakes {
+		if byIndex[s.Index] != nil {
+			continue
+		}
 		if fate := p.then.fate(s); fate == Consolidated || fate == Inactive && byIndex[p.then.registered[s.Index].Target] != nil {
 			byIndex[p.then.registered[s.Index].Target].add(s)
-		} else if s.XMSS == nil {
+		} else {
 			free = append(free, s)
 		}
 	}
@@ -209,7 +222,7 @@ func (p *planning) favourites(stakes []*Stake) (chosen []*Stake) {
 		}
 		return squares
 	}
-	able := slices.DeleteFunc(slices.Clone(stakes), func(s *Stake) bool { return !s.canBeTarget() })
+	able := slices.DeleteFunc(slices.Clone(stakes), func(s *Stake) bool { return !p.canBeTarget(s) })
 	for len(able) > 0 && uint64(len(chosen))*uint64(p.CapEther)*deposit.GweiPerEther < gwei {
 		best, least := 0, cost(able[0])
 		for i := 1; i < min(len(able), mostCompared) && least > 0; i++ {
@@ -243,20 +256,15 @@ type Timing struct {
 // Register returns the requests that the chain lacks of a plan, with the targets' before all sources'. It leaves out the
 // targets whose members have no key yet or do not show it, and their sources.
 func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request, _ error) {
-	switch {
-	case c.Epoch < c.Heze:
-		return nil, errors.New("registration opens with the Heze fork, and no node can show a registration before it")
-	case c.Epoch+finalityEpochs >= c.Izar:
-		return nil, fmt.Errorf("registration has closed: a request had to have its block by the start of epoch %d", max(c.Izar, finalityEpochs)-finalityEpochs)
-	case timing.Public && !timing.FirstOnly && c.Izar-c.Epoch <= ClosingEpochs:
-		return nil, ErrClosing
+	if err := c.checkOpen(timing); err != nil {
+		return nil, err
 	}
 	now := c.upgrade(p.CapEther)
 	var sources []Request
 	for _, t := range p.Targets {
 		staysWrong := timing.FirstOnly && now.registered[t.Index] != nil && slices.Contains(t.Unwritten, t.Stake)
 		for _, s := range t.Unwritten {
-			if t.XMSS == nil || t.XMSSUnseen || staysWrong || timing.FirstOnly && now.registered[s.Index] != nil {
+			if t.XMSS == nil || t.isUnseen || staysWrong || timing.FirstOnly && now.registered[s.Index] != nil {
 				continue
 			}
 			if s != t.Stake {
@@ -273,6 +281,18 @@ func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request,
 		}
 	}
 	return append(all, sources...), nil
+}
+
+func (c *Chain) checkOpen(timing Timing) error {
+	switch {
+	case c.Epoch < c.Heze:
+		return errors.New("registration opens with the Heze fork, and no node can show a registration before it")
+	case c.Epoch+finalityEpochs >= c.Izar:
+		return fmt.Errorf("registration has closed: a request had to have its block by the start of epoch %d", max(c.Izar, finalityEpochs)-finalityEpochs)
+	case timing.Public && !timing.FirstOnly && c.Izar-c.Epoch <= ClosingEpochs:
+		return ErrClosing
+	}
+	return nil
 }
 
 // finalityEpochs is how far the finalised checkpoint lies behind, at the least.

@@ -60,7 +60,7 @@ func onChain(t *testing.T, validators int, events string, script func(*rig)) {
 		host := new(memnet.Network).Host(netip.MustParseAddrPort(address).Addr())
 		r := &rig{T: t, lab: chain.NewClient(address).Over(host), ledger: ledger.New(ledger.Config{})}
 		for _, v := range public.Validators() {
-			r.validators = append(r.validators, Validator{Key: v.PublicKey, Members: v.Operators, XMSSEnd: Undated})
+			r.validators = append(r.validators, Validator{Key: v.PublicKey, Members: v.Operators})
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		listener, served := must(host.Listen(address)), make(chan error)

@@ -6,6 +6,7 @@
 package requests
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/izar"
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // Undated is the epoch of a fork that has no date.
@@ -32,14 +34,18 @@ type Validator struct {
 	Key     tbls.PublicKey
 	Members []cluster.OperatorID
 	XMSS    *izar.Registration // nil unless the pool has the certificate of a leanXMSS key. Its cap is zero
-	XMSSEnd duty.Epoch         // the first epoch for which that key has no leaves
-	Halted  bool               // its members sign nothing, and make no key
-	Stopped bool               // it is the pool's no more, and nobody signs with its leanXMSS key
+	Renewal *Renewal           // of that key
+	survey.Evidence
 
-	XMSSUnseen bool // the members were asked, and fewer than three show that key
-	XMSSLost   bool // two of them answer without it
+	XMSSBegun bool // two members have a ceremony, or a key that the pool has yet to collect
 	// XMSSLacking are the members that answer, and lack their secrets or the table.
 	XMSSLacking []cluster.OperatorID
+}
+
+// Renewal says when a leanXMSS key must make way for another.
+type Renewal struct {
+	From, By duty.Epoch
+	Worn     string // why it is due at once, if it is
 }
 
 // Stake is a validator as the chain has it.
@@ -54,8 +60,7 @@ type Stake struct {
 	LeavingGwei  uint64 // by pending withdrawals
 	ArrivingGwei uint64 // by pending consolidations
 
-	into  *Stake // the pool's validator into which its consolidation is pending, or nil
-	spent bool   // its leanXMSS key is lost, or ends before Izar. XMSS is then nil, and it can get no other
+	into *Stake // the pool's validator into which its consolidation is pending, or nil
 }
 
 func (s *Stake) String() string { return fmt.Sprintf("validator %d (%v)", s.Index, s.Key) }
@@ -69,8 +74,10 @@ type Chain struct {
 	Epoch, Heze, Izar duty.Epoch
 	FinalSlot         duty.Slot
 	ServiceEpochs     duty.Epoch
+	Public            bool // as in Timing; Read leaves it to the caller
 
 	Stakes  []*Stake // the pool's, by index
+	Stopped []*Stake // those that the pool has stopped, and that have a leanXMSS key
 	Unknown int      // validators of the pool that the chain does not have
 	// Unnamed are those of them that it may have after all, since Izar lists a validator under its leanXMSS key.
 	Unnamed []tbls.PublicKey
@@ -100,7 +107,7 @@ func Read(ctx context.Context, node *beacon.Client, validators []Validator) (*Ch
 		return nil, err
 	}
 	c := &Chain{
-		Epoch: clock.EpochOf(present), Heze: forkEpoch(clock, "heze"), Izar: forkEpoch(clock, izar.Name),
+		Epoch: clock.EpochOf(present), Heze: ForkEpoch(clock, "heze"), Izar: ForkEpoch(clock, izar.Name),
 		FinalSlot: clock.FirstSlot(state.Finalized), ServiceEpochs: state.ServiceEpochs,
 	}
 	c.stoppedKeys = map[xmss.PublicKey]bool{}
@@ -109,14 +116,14 @@ func Read(ctx context.Context, node *beacon.Client, validators []Validator) (*Ch
 			c.stoppedKeys[v.XMSS.Key] = true
 		}
 	}
-	running := slices.DeleteFunc(slices.Clone(validators), func(v Validator) bool { return v.Stopped })
-	if err := c.readStakes(ctx, node, running); err != nil {
+	if err := c.readStakes(ctx, node, validators); err != nil {
 		return nil, err
 	}
 	return c, c.addQueues(ctx, node, state)
 }
 
-func forkEpoch(clock *duty.Chain, name string) duty.Epoch {
+// ForkEpoch returns the epoch of a fork, or Undated.
+func ForkEpoch(clock *duty.Chain, name string) duty.Epoch {
 	for _, f := range clock.Forks() {
 		if f.Name == name {
 			return f.Epoch
@@ -138,22 +145,46 @@ func (c *Chain) readStakes(ctx context.Context, node *beacon.Client, validators 
 	for _, v := range validators {
 		if state, known := found[v.Key]; known {
 			byIndex[state.Index] = v
-		} else if c.Epoch >= c.Izar && v.XMSS == nil {
-			c.Unnamed = append(c.Unnamed, v.Key)
+		} else if !v.Stopped {
+			if c.Unknown++; c.Epoch >= c.Izar && v.XMSS == nil {
+				c.Unnamed = append(c.Unnamed, v.Key)
+			}
 		}
 	}
-	c.Unknown = len(validators) - len(byIndex)
-	c.Stakes, err = readAccounts(ctx, node, slices.Collect(maps.Keys(byIndex)))
-	for _, s := range c.Stakes {
+	stakes, err := readAccounts(ctx, node, slices.Collect(maps.Keys(byIndex)))
+	for _, s := range stakes {
 		s.Validator = byIndex[s.Index]
-		if s.XMSS != nil && (s.XMSSLost || s.XMSSEnd <= c.Epoch || s.XMSSEnd <= c.Izar && c.Izar != Undated) {
-			s.XMSS, s.spent = nil, true
+		if s.Stopped {
+			c.Stopped = append(c.Stopped, s)
+		} else {
+			c.Stakes = append(c.Stakes, s)
 		}
 		if name := beacon.ListedKey(s.Name); !name.UnderIzar() && tbls.PublicKey(name) != s.Key {
 			return fmt.Errorf("the beacon node has given validator %d two keys: run this again", s.Index)
 		}
 	}
 	return err
+}
+
+// standingAtFork returns a validator's standing once Izar has come. A fork with no date may come at once.
+func (c *Chain) standingAtFork(s *Stake) survey.Standing {
+	if c.Izar == Undated {
+		return s.Standing(c.Epoch, true)
+	}
+	return s.Standing(max(c.Epoch, c.Izar), true)
+}
+
+// hasLiveKey reports whether a validator has a leanXMSS key that may sign at the fork. It can get no second one.
+func (c *Chain) hasLiveKey(s *Stake) bool { return s.XMSS != nil && !c.standingAtFork(s).IsBarred() }
+
+// Stranded returns the stopped validators that Izar would put, or has put, under the key that their members gave up.
+func (c *Chain) Stranded() []*Stake {
+	return slices.DeleteFunc(slices.Clone(c.Stopped), func(s *Stake) bool {
+		isRegistered := slices.ContainsFunc(c.Registrations, func(r beacon.PQRegistration) bool {
+			return r.Validator == s.Index && r.Target == s.Index && r.Key == s.XMSS.Key
+		})
+		return s.Status.Leaving() || !isRegistered && !bytes.HasSuffix(s.Name[:], s.XMSS.Key[:])
+	})
 }
 
 // readAccounts returns the stakes with these indices, in order.
@@ -224,7 +255,7 @@ func (c *Chain) ReadRegistrations(ctx context.Context, node *beacon.Client) erro
 	}
 	concerned := map[duty.ValidatorIndex]bool{}
 	for _, r := range all {
-		if find(c.Stakes, r.Validator) != nil || find(c.Stakes, r.Target) != nil {
+		if cmp.Or(find(c.Stakes, r.Validator), find(c.Stakes, r.Target), find(c.Stopped, r.Validator)) != nil {
 			concerned[r.Validator], concerned[r.Target] = true, true
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // This file has the requests of EIP-7002 and EIP-7251. Each returns an error where the chain would ignore the request.
@@ -24,10 +25,12 @@ type Request struct {
 	anchor.Call
 	From duty.Address
 	What string
+	// First are the registrations for Izar that must come before it. They pay no fee.
+	First []Request
 }
 
 func (s *Stake) request(call anchor.Call, format string, args ...any) Request {
-	return Request{call, s.Credentials.Address(), fmt.Sprintf("validator %d: ", s.Index) + fmt.Sprintf(format, args...)}
+	return Request{Call: call, From: s.Credentials.Address(), What: fmt.Sprintf("validator %d: ", s.Index) + fmt.Sprintf(format, args...)}
 }
 
 // ErrNeedless says that the chain already has what a request would bring about.
@@ -76,7 +79,7 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 	if err := cmp.Or(source.checkOngoing(), c.checkServed(source), source.checkNoWithdrawal()); err != nil {
 		return Request{}, err
 	}
-	if err := target.checkOngoing(); err != nil {
+	if err := cmp.Or(target.checkOngoing(), target.Standing(c.Epoch, c.Epoch >= c.Izar).Err()); err != nil {
 		return Request{}, fmt.Errorf("the target: %w", err)
 	}
 	capGwei := cmp.Or(target.CapGwei, mostCompoundedEther*deposit.GweiPerEther)
@@ -90,26 +93,76 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 		return Request{}, fmt.Errorf("the target: %w", errNotCompounding)
 	case source.ArrivingGwei > 0:
 		return Request{}, errors.New("a consolidation into it is pending, whose stake would be paid out")
-	case target.weight()+source.weight() >= capGwei+leastStakeGwei:
+	case target.weight()+source.weight() >= capGwei+slackGwei:
 		return Request{}, fmt.Errorf("the target stakes %s ETH at most, and the chain would pay the rest out", Ether(capGwei))
+	case c.Epoch >= c.Izar && target.Renewal != nil && c.Epoch >= target.Renewal.From && source.Standing(target.XMSSEnd, true) == survey.Signs:
+		return Request{}, fmt.Errorf("the target's leanXMSS key runs out in epoch %d, before its own: consolidate the other way", target.XMSSEnd)
 	}
 	target.ArrivingGwei += source.weight()
-	return source.request(request.Consolidate(source.Name, target.Name, 0), "consolidate into validator %d", target.Index), c.checkNoSources(source)
+	r := source.request(request.Consolidate(source.Name, target.Name, 0), "consolidate into validator %d", target.Index)
+	var err error
+	r.First, err = c.passSourcesOn(source, target)
+	return r, err
+}
+
+// passSourcesOn registers the sources that a target has for Izar with its heir. It notes that in the chain's
+// registrations, so that the next target's sources are held to the room that is left.
+func (c *Chain) passSourcesOn(old, heir *Stake) (all []Request, _ error) {
+	sources, refusal := c.sourcesOf(old), c.checkNoSources(old)
+	if refusal == nil {
+		return nil, nil
+	}
+	if err := c.checkOpen(Timing{Public: c.Public}); err != nil {
+		return nil, fmt.Errorf("%w, and %w", refusal, err)
+	}
+	for _, r := range sources {
+		r.Target = heir.Index
+	}
+	then := c.upgrade(0)
+	if then.fate(heir) != Crosses {
+		return nil, fmt.Errorf("%w: the target can take that over once its own leanXMSS key is registered and final", refusal)
+	}
+	if slices.ContainsFunc(c.sourcesOf(heir), func(r *beacon.PQRegistration) bool { return then.leftOver[r.Validator] }) {
+		return nil, fmt.Errorf("%w: the target's cap leaves no room to take that over", refusal)
+	}
+	for _, r := range sources {
+		source := c.stake(r.Validator)
+		if then.fate(source) == GivenAway {
+			return nil, fmt.Errorf("%w: that has another withdrawal address, so run `splitkey pool izar register` first", refusal)
+		}
+		all = append(all, source.joinAtIzar(heir))
+	}
+	return all, nil
+}
+
+func (s *Stake) joinAtIzar(target *Stake) Request {
+	return s.request(request.ConsolidateAtIzar(s.Name, target.Name), "consolidate into validator %d at Izar", target.Index)
+}
+
+// sourcesOf returns the registrations of the pool's validators that count on a target for Izar.
+func (c *Chain) sourcesOf(target *Stake) (sources []*beacon.PQRegistration) {
+	for i, r := range c.Registrations {
+		if r.Target == target.Index && r.Validator != target.Index && find(c.Stakes, r.Validator) != nil && !c.stake(r.Validator).Status.Leaving() {
+			sources = append(sources, &c.Registrations[i])
+		}
+	}
+	return sources
 }
 
 // checkNoSources keeps a target for Izar from leaving while other validators count on it.
 func (c *Chain) checkNoSources(s *Stake) error {
-	for _, r := range c.Registrations {
-		if r.Target == s.Index && r.Validator != s.Index && find(c.Stakes, r.Validator) != nil && !c.stake(r.Validator).Status.Leaving() {
-			return fmt.Errorf("validator %d is to be consolidated into it at Izar, and would be exited instead", r.Validator)
-		}
+	if sources := c.sourcesOf(s); len(sources) > 0 {
+		return fmt.Errorf("validator %d is to be consolidated into it at Izar, and would be exited instead", sources[0].Validator)
 	}
 	return nil
 }
 
 // Forget drops the registrations of validators that are about to leave, so that none of them holds its target back.
+// A target's own registration stays.
 func (c *Chain) Forget(leaving []*Stake) {
-	c.Registrations = slices.DeleteFunc(c.Registrations, func(r beacon.PQRegistration) bool { return find(leaving, r.Validator) != nil })
+	c.Registrations = slices.DeleteFunc(c.Registrations, func(r beacon.PQRegistration) bool {
+		return r.Validator != r.Target && find(leaving, r.Validator) != nil
+	})
 }
 
 // Withdraw has a part of a validator's balance paid to its withdrawal address.

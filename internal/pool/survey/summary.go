@@ -35,7 +35,7 @@ func (k *Key) Summary(log *poolstate.State, present duty.Epoch) report.Validator
 		}
 	}
 	if number < k.Last() {
-		s.SwitchesAt = k.Newest().FirstEpoch
+		s.SwitchesAt, s.NextMembers = k.Newest().FirstEpoch, k.Members()
 	}
 	if s.Needs = k.needs(number, present); s.Needs == report.NeedsCertificate {
 		s.HandoverWaits = k.handoverWaits(g.Members)

@@ -222,6 +222,10 @@ var (
 		cause: "will_stop", severity: Warning, title: "Members will stop for a resharing",
 		fix: "If no command is at work, run `splitkey pool resume`.",
 	})
+	newcomerFails = define(kind{
+		cause: "newcomer_fails", severity: Warning, title: "New members of a resharing cannot take over",
+		fix: "Call each owner. Nothing undoes the switch, and it needs a threshold of the new members. Keep the present ones running.",
+	})
 	forkAhead = define(kind{
 		cause: "fork_ahead", severity: Warning, title: "Operators will stop at a coming fork",
 		text: "runs a release that does not sign for the next epoch's fork", fix: "Ask each owner to upgrade before then.",

@@ -74,7 +74,7 @@ type place struct {
 	seat        report.Seat
 	owesIndex   bool   // the member has had an epoch in which to learn the validator's index
 	needsImport bool   // of the validator
-	isHalted    bool   // the validator, by the migration
+	keyTrouble  *kind  // why no member can sign for the validator
 	isHeld      bool   // the validator waits for the chain to pass its history
 	lacksKey    bool   // Izar has come, and the member lacks its part of the leanXMSS key
 	trouble     *kind  // nil if the member can be counted on
@@ -183,8 +183,8 @@ func (t *testimony) add(seen view) {
 
 func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 	switch {
-	case p.isHalted:
-		return keyHalted
+	case p.keyTrouble != nil:
+		return p.keyTrouble
 	case said.lying > f:
 		return lying
 	case p.Word == nil && said.unlinked > f && said.linked <= f:

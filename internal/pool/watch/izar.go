@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,16 +36,30 @@ var (
 	})
 	izarKeyLost = define(kind{
 		cause: "izar_key_lost", severity: Critical, title: "Members have lost leanXMSS keys",
-		text: "two members answer without their secrets, which the others cannot make again",
-		fix:  "Ask those operators to restore their newest vaults. Failing that, consolidate each validator into a new one.",
+		text: "two members answer without their secrets, or no copy of the table is left",
+		fix:  "Ask those operators to restore their newest vaults, or the table. Failing that, consolidate each validator into another.",
+	})
+	izarKeySpent = define(kind{
+		cause: "izar_key_spent", severity: Critical, effect: blocking, title: "leanXMSS keys have run out",
+		fix: "These validators never sign again. " + renewalFix,
+	})
+	izarKeyRenewal = define(kind{
+		cause: "izar_key_renewal", severity: Warning, title: "leanXMSS keys are due for renewal", fix: renewalFix,
+	})
+	izarStranded = define(kind{
+		cause: "izar_stranded", severity: Critical, title: "Stopped validators are registered with leanXMSS keys that nobody signs with",
+		fix: "Before the fork, have each one's new client register another key. Otherwise run `splitkey pool request exit 0xKEY`.",
 	})
 )
 
+const renewalFix = "Run `splitkey pool request consolidate` into a validator with a sound key, or `splitkey pool request exit`."
+
 // Outlook is what Izar would do with the validators. The zero value is for a chain on which that fork is not ahead.
 type Outlook struct {
-	Count   *requests.Count
-	Problem string
-	HasCome bool
+	Count    *requests.Count
+	Problem  string
+	HasCome  bool
+	Stranded []*requests.Stake
 }
 
 // readOutlook reads nothing until Heze has come, or Izar has a date.
@@ -62,7 +77,8 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 	if !rules.HashBased && !isDated && rules.Name != duty.Heze {
 		return Outlook{}
 	}
-	if rules.HashBased || roster.StakingProblem != "" {
+	hasStopped := slices.ContainsFunc(roster.Staking, func(v requests.Validator) bool { return v.Stopped })
+	if rules.HashBased && !hasStopped || roster.StakingProblem != "" {
 		return Outlook{Problem: roster.StakingProblem, HasCome: rules.HashBased}
 	}
 	chain, err := requests.Read(ctx, node, roster.Staking)
@@ -70,9 +86,13 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 		err = chain.ReadRegistrations(ctx, node)
 	}
 	if err != nil {
-		return Outlook{Problem: err.Error()}
+		return Outlook{Problem: err.Error(), HasCome: rules.HashBased}
 	}
-	return Outlook{Count: new(chain.Forecast(0).Count)}
+	outlook := Outlook{HasCome: rules.HashBased, Stranded: chain.Stranded()}
+	if !outlook.HasCome {
+		outlook.Count = new(chain.Forecast(0).Count)
+	}
+	return outlook
 }
 
 // followIzar rests long, since each reading has the node encode its whole state.
@@ -89,6 +109,9 @@ func (j *judge) judgeIzar() {
 	if j.Izar.Problem != "" {
 		j.findings.add(izarUnread, subject{text: j.Izar.Problem})
 	}
+	for _, s := range j.Izar.Stranded {
+		j.findings.add(izarStranded, subject{text: s.String() + " signs nothing under Izar"})
+	}
 	count := j.Izar.Count
 	if j.report.Izar = count; count == nil {
 		return
@@ -100,8 +123,8 @@ func (j *judge) judgeIzar() {
 			continue
 		case fate.Exits():
 			k = izarExits
-		case fate == requests.KeyLost:
-			continue // noteIzarKey has it
+		case fate == requests.KeyLost, fate == requests.Stranded:
+			continue // each has a finding of its own
 		case fate == requests.UnknownKey, fate == requests.KeyUnseen,
 			fate == requests.TargetUnsigned && count.Fates[requests.WrongKey] == 0:
 			k = izarUnread
@@ -114,14 +137,14 @@ func (j *judge) judgeIzar() {
 	}
 }
 
-func findShortKeys(staking []requests.Validator) map[tbls.PublicKey]requests.Validator {
-	short := map[tbls.PublicKey]requests.Validator{}
+func findIzarKeys(staking []requests.Validator) map[tbls.PublicKey]requests.Validator {
+	keyed := map[tbls.PublicKey]requests.Validator{}
 	for _, v := range staking {
-		if len(v.XMSSLacking) > 0 {
-			short[v.Key] = v
+		if v.XMSS != nil {
+			keyed[v.Key] = v
 		}
 	}
-	return short
+	return keyed
 }
 
 // izarHasCome also goes by the fork's date, since an outlook may be hours old.
@@ -131,13 +154,26 @@ func (j *judge) izarHasCome() bool {
 }
 
 // noteIzarKey names those who lack a key before the fork too, while no duty shows it. A newcomer owes nothing until it signs.
-func (j *judge) noteIzarKey(v *Validator, members committee, short requests.Validator) {
-	if short.XMSSLost {
+func (j *judge) noteIzarKey(v *Validator, members committee, key requests.Validator) {
+	if key.XMSS == nil {
+		return
+	}
+	note := func(k *kind, why string) {
+		j.findings.count(v, k, subject{text: fmt.Sprintf("the key of %v: %s", v.PublicKey, why)})
+	}
+	switch {
+	case key.XMSSLost:
 		j.findings.count(v, izarKeyLost, subject{})
+	case j.keyTrouble(key.Evidence) == izarKeySpent:
+		note(izarKeySpent, fmt.Sprint("it ran out in epoch ", key.XMSSEnd))
+	case j.epoch != nil && *j.epoch >= key.Renewal.From:
+		note(izarKeyRenewal, fmt.Sprint("it lasts only until epoch ", key.Renewal.By))
+	case key.Renewal.Worn != "":
+		note(izarKeyRenewal, key.Renewal.Worn)
 	}
 	for i := range members {
 		m := &members[i]
-		if slices.Contains(short.XMSSLacking, m.id) && m.seat.State == report.SeatSigning && m.trouble != izarKeyLacking {
+		if slices.Contains(key.XMSSLacking, m.id) && m.seat.State == report.SeatSigning && m.trouble != izarKeyLacking {
 			j.findings.count(v, izarKeyLacking, subject{operator: m.id})
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // lookUp begins each validator's report, and returns its account or nil. In a large pool each look misses the caches.
@@ -39,12 +41,13 @@ func (j *judge) seatOf(logged *report.ValidatorSummary, member int) report.Seat 
 func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, account *Account, members committee) committee {
 	j.readAccount(v, account)
 	owesIndex := j.owedVotes(v, account)
-	short := j.Roster.shortKeys[v.PublicKey]
+	key := j.Roster.izarKeys[v.PublicKey]
+	key.Halted = logged.Needs == report.NeedsExit
 	for i, id := range logged.Members {
 		member := place{id: id, speaker: j.speakers[id], seat: j.seatOf(logged, i), owesIndex: owesIndex}
 		member.needsImport = logged.Needs == report.NeedsImport
-		member.isHalted = logged.Needs == report.NeedsExit
-		member.lacksKey = slices.Contains(short.XMSSLacking, id) && j.izarHasCome()
+		member.keyTrouble = j.keyTrouble(key.Evidence)
+		member.lacksKey = slices.Contains(key.XMSSLacking, id) && j.izarHasCome()
 		member.isHeld = j.epoch != nil && *j.epoch < logged.HeldUntil
 		// A start passes within two slots, and so costs a validator nothing that has no duties yet.
 		if member.halt == starting && (v.Status == NotDeposited || v.Status == DepositQueued || v.Status == Pending) {
@@ -75,9 +78,39 @@ func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, ac
 		j.noteMembers(v, members)
 		j.noteLinks(v, members)
 		j.noteWork(v, logged)
-		j.noteIzarKey(v, members, short)
+		j.noteNewcomers(v, logged)
+		j.noteIzarKey(v, members, key)
 	}
 	return members
+}
+
+// keyTrouble returns what stops a key whatever its members do. Their seats show the other standings, with their names.
+func (j *judge) keyTrouble(evidence survey.Evidence) *kind {
+	var epoch duty.Epoch
+	if j.epoch != nil {
+		epoch = *j.epoch
+	}
+	switch evidence.Standing(epoch, j.izarHasCome()) {
+	case survey.Halted:
+		return keyHalted
+	case survey.Spent:
+		return izarKeySpent
+	default:
+		return nil
+	}
+}
+
+// noteNewcomers names the new members of a resharing that could not take over now.
+func (j *judge) noteNewcomers(v *Validator, logged *report.ValidatorSummary) {
+	for _, id := range logged.NextMembers {
+		switch s := j.speakers[id]; {
+		case slices.Contains(logged.Members, id):
+		case s == nil || s.Word == nil:
+			j.findings.count(v, newcomerFails, subject{id, silent.text})
+		case s.halt != nil && s.halt != starting:
+			j.findings.count(v, newcomerFails, subject{id, s.halt.text})
+		}
+	}
 }
 
 // isBeingMade reports whether a key awaits its first certificate, and has no stake. Every creation is like that until it
@@ -157,7 +190,7 @@ func (j *judge) noteMembers(v *Validator, members committee) {
 			continue
 		}
 		v.Members[i].Trouble = member.trouble.cause
-		if member.trouble == keyHalted {
+		if member.trouble == member.keyTrouble {
 			continue // the finding names the key, and no member
 		}
 		j.findings.count(v, member.trouble, subject{operator: member.id})

@@ -31,8 +31,8 @@ type Roster struct {
 	Staking        []requests.Validator
 	StakingProblem string // why the folder's leanXMSS keys cannot be read
 
-	seats     map[cluster.OperatorID][]int32        // each member's, by their places in Validators
-	shortKeys map[tbls.PublicKey]requests.Validator // those of Staking whose leanXMSS key some member lacks
+	seats    map[cluster.OperatorID][]int32        // each member's, by their places in Validators
+	izarKeys map[tbls.PublicKey]requests.Validator // those of Staking that have a leanXMSS key
 }
 
 // ReadRoster brings the pool's log up to date, and surveys the members.
@@ -62,10 +62,10 @@ func RosterOf(p *coordinator.Pool, look coordinator.Look) (*Roster, error) {
 	if spec, err := p.ChainSpec(); err == nil {
 		r.Clock = duty.NewChain(p.Definition().Network, spec)
 	}
-	if r.Staking, err = look.Staking(); err != nil {
+	if r.Staking, err = look.Staking(summary); err != nil {
 		r.StakingProblem = err.Error()
 	}
-	r.shortKeys = findShortKeys(r.Staking)
+	r.izarKeys = findIzarKeys(r.Staking)
 	rule, err := autoreplace.Assess(look)
 	if err != nil {
 		return nil, err

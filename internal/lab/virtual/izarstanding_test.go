@@ -1,0 +1,107 @@
+package virtual_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/lab/chain"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/izarkeys"
+	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/requests"
+)
+
+func TestAWrittenRegistrationForbidsAStopAndALateOneIsReported(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, beforeIzar(20, 96), func(n *virtual.Network) {
+		n.RunTo(0.7)
+		secrets, keys := importNew(n, 1)
+		n.Pool.Do(makeIzarKeys(64, time.Minute, keys...))
+		n.RunTo(36.7)
+		stakes := must(readStakes(n))
+		all := must(stakes.Register(stakes.Plan(requests.LeastCap), ledger.ChainID, requests.Timing{}))
+		written := must(requests.Write(n.Pool.Dir, "izar", ledger.ChainID, all))
+		if _, err := n.Pool.Try(stopImported(secrets)); !strings.Contains(fmt.Sprint(err), written.Dir) {
+			n.T.Fatalf("beside a written registration, the stop gave %v", err)
+		}
+		must(0, os.RemoveAll(written.Dir))
+		n.Pool.Do(stopImported(secrets))
+		expectPoolsCases(n, "izar_stranded", 0)
+		registerIzarKey(n, 1, chain.BareKeysAddress)
+		runEpochs(n, 1)
+		if fates := must(readStakes(n)).Forecast(0).Fates; fates[requests.Stranded] != 1 {
+			n.T.Errorf("the fates are %v", fates)
+		}
+		expectPoolsCases(n, "izar_stranded", 1)
+		n.RunTo(88)
+		expectPoolsCases(n, "izar_stranded", 1)
+	})
+}
+
+func TestIzarKeysWithNoTableDoNotCross(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, beforeIzar(14, 40), func(n *virtual.Network) {
+		n.RunTo(1)
+		n.Pool.Do(makeIzarKeys(32, time.Minute, n.Pool.Keys()...))
+		registerIzarKey(n, 0, must(readStakes(n)).Stakes[0].Credentials.Address())
+		runEpochs(n, 4)
+		expect := func(want requests.Fate) {
+			if got := must(readStakes(n)).Forecast(0).Validators[0].Fate; got != want {
+				n.T.Errorf("its fate is %s, want %s", got, want)
+			}
+		}
+		expect(requests.Crosses)
+		key := must(izarkeys.Load(n.Pool.Dir))[0]
+		for _, o := range n.Operators(1, 2, 3, 4) {
+			must(0, os.Remove(key.TablePath(o.Dir)))
+		}
+		expect(requests.KeyUnseen)
+		must(0, os.Remove(key.TablePath(n.Pool.Dir)))
+		expect(requests.KeyLost)
+		must(0, os.RemoveAll(filepath.Join(n.Pool.Dir, izarkey.Dir)))
+		if !must(readStakes(n)).Stakes[0].XMSSBegun {
+			n.T.Error("a folder with no certificate does not learn that the members have a key")
+		}
+	})
+}
+
+func TestIzarKeysThatWouldEndBeforeTheForkAreNotMade(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, beforeIzar(14, 8), func(n *virtual.Network) {
+		n.RunTo(1)
+		_, err := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return p.MakeIzarKeys(ctx, n.Pool.Keys(), coordinator.CeremonyOptions{Leaves: 32, Width: 2})
+		})
+		if !strings.Contains(fmt.Sprint(err), "the keys would run out") {
+			n.T.Errorf("a key of eight epochs gave %v", err)
+		}
+		n.Pool.Do(makeIzarKeys(32, time.Minute, n.Pool.Keys()...))
+	})
+}
+
+func TestALeaverThatKeepsItsIzarKeyIsNotCalledErased(t *testing.T) {
+	t.Parallel()
+	options := izarSeats("slots: 96, proposal_share: 0")
+	options.Allow = mayMissDuties
+	virtual.Run(t, options, func(n *virtual.Network) {
+		obstacle := filepath.Join(n.Operator(5).Dir, izarkey.Dir)
+		must(0, os.WriteFile(obstacle, nil, 0o600))
+		n.RunTo(1)
+		n.Operator(4).Kill()
+		_, _ = n.Pool.Try(replaceFourWithFive) // it fails, since the newcomer lacks its table
+		n.Operator(4).Start()
+		runEpochs(n, 6)
+		expectPoolsCases(n, "unerased", 1)
+		must(0, os.Remove(obstacle))
+		runEpochs(n, 6)
+		expectPoolsCases(n, "unerased", 0)
+	})
+}
