@@ -56,7 +56,9 @@ func (e *Engine) requestPartials(t *task) {
 			requests = append(requests, request)
 		}
 	}
-	if len(requests) > 0 {
+	if len(requests) > 0 && !e.may(toAskSigner) {
+		t.early = requests
+	} else if len(requests) > 0 {
 		e.gather(&e.slot.signs, t, Sign{requests})
 	}
 }

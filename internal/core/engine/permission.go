@@ -23,6 +23,8 @@ const (
 	// ownClockInSlot: our own clock has reached the slot.
 	// A step of the clock that is too small to count as a start can put the slot ahead again.
 	ownClockInSlot
+	// stillInSync: a beacon node has lately shown that it is in sync, and none has put that in doubt since.
+	stillInSync
 )
 
 // What each act needs. A task comes to the acts in this order.
@@ -40,8 +42,10 @@ const (
 	// toBeginUnanswered is for joining consensus, or for signing a duty's only message, with no such answer.
 	// Without nodeInSync, we would sign on the word of the other members alone.
 	toBeginUnanswered = nodeInSync | slotBegun
-	// toSign is for asking the signer for partials, and for releasing them.
+	// toSign is for preparing requests for partials, and for releasing those partials.
 	toSign = ownClockInSlot
+	// toAskSigner is for handing such requests to the signer. A node can fall out of sync in the middle of a slot.
+	toAskSigner = stillInSync
 )
 
 // may reports whether the conditions of an act hold in the present slot.
@@ -49,7 +53,8 @@ const (
 func (e *Engine) may(act conditions) bool {
 	unmet := e.unmet(act, e.slot.number)
 	switch {
-	case unmet&nodeInSync != 0:
+	case unmet&(nodeInSync|stillInSync) != 0:
+		e.slot.awaitsSync = e.slot.awaitsSync || unmet&stillInSync != 0
 		e.askWhetherInSync()
 	case unmet&slotBegun != 0:
 		// If the wait is not known, recovery says when to try again.
@@ -73,6 +78,9 @@ func (e *Engine) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
 	if wanted&nodeInSync != 0 && !e.slot.inSync && e.head.Slot < s {
 		unmet |= nodeInSync
 	}
+	if wanted&stillInSync != 0 && e.now.Mono >= e.inSyncUntil {
+		unmet |= stillInSync
+	}
 	if wanted&slotBegun != 0 {
 		if wait, known := e.recovery.Until(s); !known || wait > 0 {
 			unmet |= slotBegun
@@ -83,6 +91,10 @@ func (e *Engine) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
 	}
 	return unmet
 }
+
+// noteInSync takes a node's word that it is in sync. A node does not announce that it has begun to sync,
+// so the word holds only for an eighth of a slot. The votes on a block need no further request within that time.
+func (e *Engine) noteInSync() { e.inSyncUntil = e.now.Mono + e.Chain.SlotLength/8 }
 
 // askWhetherInSync asks the beacon nodes again, unless they were asked a moment ago.
 func (e *Engine) askWhetherInSync() {

@@ -31,12 +31,23 @@ func (e *Engine) obeyRecovery() {
 	}
 }
 
+// OutOfSync says that a beacon node is syncing or optimistic. Nothing more is signed until one says that it is in sync.
+type OutOfSync struct{}
+
+func (OutOfSync) isEvent() {}
+
 func (e *Engine) onClocksRead(answer ClocksRead) {
 	if e.slot != nil && answer.InSync {
 		e.slot.inSync = true
+		e.noteInSync()
 	}
 	e.recovery.HearClocks(answer.Began, answer.Readings)
 	e.noteClockAgrees(answer)
+	if e.slot != nil && answer.InSync && e.slot.awaitsSync {
+		e.slot.awaitsSync = false
+		e.obeyRecovery()
+		e.advanceAll()
+	}
 }
 
 func (e *Engine) onPlansSaved(saved PlansSaved) {

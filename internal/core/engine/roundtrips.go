@@ -26,10 +26,13 @@ type tripMeter struct {
 	// The latest three round trips, the newest last. Their median ignores one frame that was held up.
 	trips    [3]time.Duration
 	measured bool
+
+	lastFrame time.Time // when the peer's latest frame came
 }
 
 // note takes a frame that the peer stamped at sent, and that has come now.
 func (m *tripMeter) note(frame wire.Frame, sent, now time.Time) {
+	m.lastFrame = now
 	if _, isPiece := frame.(*wire.Piece); !isPiece { // a piece's time on the link is mostly that of its bytes
 		m.inward = wire.DelayOf(sent, now)
 		seeming := 2 * min(max(now.Sub(sent), time.Millisecond), time.Minute)

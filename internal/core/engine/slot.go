@@ -21,8 +21,9 @@ type slot struct {
 	standingData duty.Value
 	attestsNext  bool // one of our validators attests in the next slot, and that slot is in the same epoch
 
-	inSync    bool      // a beacon node has said in this slot that it is in sync
-	askSyncAt time.Time // when the nodes may be asked that again
+	inSync     bool      // a beacon node has said in this slot that it is in sync
+	awaitsSync bool      // a request for a partial waits for a node to say that again
+	askSyncAt  time.Time // when the nodes may be asked that again
 
 	// A milestone is a moment at which a duty opens or is due.
 	lastMilestone time.Time // when the last one was dealt with. Unlike the clock, this never goes back

@@ -73,8 +73,8 @@ func TestALeaderThatHadNoChoiceIsNotTheAuthor(t *testing.T) {
 	c := newCast(t, 4)
 	again := c.proposal(2, "a", c.unprepared(0, 2, "a"), c.unprepared(1, 2, "a"), c.unprepared(2, 2, "a"))
 	a := c.actor(3).hears(again).hears(c.decided("a", 0, 1)...).decides("a")
-	if author, seen := a.Author(); seen {
-		t.Errorf("member %d counts as the author, though we missed the first proposal", author)
+	if author, seen := a.Author(); !seen || author != 0 {
+		t.Errorf("by the reports alone the author is %d (seen: %v), want the first leader", author, seen)
 	}
 	if author, seen := a.hears(c.firstProposal("a")).Author(); !seen || author != 0 {
 		t.Errorf("the author is %d (seen: %v), want the first leader", author, seen)

@@ -15,6 +15,19 @@ func (i *Instance) nextRound() Round {
 	return r
 }
 
+// NoteSilent says that a member has been silent since well before this instance. If it is Absent too, its first vote is
+// hardly on the way, so a split first round is left for the next leader's round at once.
+func (i *Instance) NoteSilent(m Member) { i.silent.add(m) }
+
+// roundAfterSplit returns the first round whose leader is not both silent and absent.
+func (i *Instance) roundAfterSplit() Round {
+	r := i.round + 1
+	for r < MaxRound && i.silent.has(i.committee.Leader(r)) && i.Absent(i.committee.Leader(r)) {
+		r++
+	}
+	return r
+}
+
 // Absent reports whether a quorum has voted in a round with no leader, while a member has not voted or has cheated.
 func (i *Instance) Absent(m Member) bool {
 	return i.quorumHasVoted() && !i.firstVoters().has(m)

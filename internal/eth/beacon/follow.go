@@ -72,7 +72,9 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 			}
 			f.validatorSet = set
 			f.lists.Forget()
-			wait.Signal(f.prepareAgain)
+			if len(f.roster.final(set.indices)) > 0 { // the rest wait for their lists
+				wait.Signal(f.prepareAgain)
+			}
 		case <-c.backInSync: // while it was syncing, it may have refused the subscriptions and the fee recipients
 			f.lists.Forget()
 			wait.Signal(f.prepareAgain)
@@ -99,6 +101,7 @@ type follower struct {
 	prepareAgain chan struct{} // has the fee recipients sent again
 	lists        *Lists
 	doubts       doubts
+	roster       roster
 	began        time.Time                    // the zero of the lists' monotonic clock
 	streams      map[*node]context.CancelFunc // each ends a node's event stream
 
@@ -244,6 +247,9 @@ func (f *follower) onFetched(r ListRequest, list dutyList, err error) {
 	}
 	if len(list.misnamed) > 0 && f.lists.Awaits(r) {
 		f.listener.Misnamed(list.misnamed)
+	}
+	if f.lists.Awaits(r) && f.roster.hear(f.dutySource, listID{r.Kind, r.Epoch}, list.duties) {
+		wait.Signal(f.prepareAgain)
 	}
 	f.lists.Fetched(r, list.dependentRoot, list.duties)
 }

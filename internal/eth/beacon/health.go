@@ -20,6 +20,9 @@ var (
 	errDissents   = errors.New("is stuck, or rejects the chain that a later node follows; we keep to its target")
 )
 
+// IsOutOfSync reports whether an error says that a node is syncing or optimistic.
+func IsOutOfSync(err error) bool { return errors.Is(err, errSyncing) || errors.Is(err, errOptimistic) }
+
 // maxSlot lies centuries ahead on any real chain. It bounds each slot and epoch that a node names, so that no sum of them overflows.
 const maxSlot = 1 << 32
 

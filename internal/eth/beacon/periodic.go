@@ -30,13 +30,12 @@ func (f *follower) prepare(ctx context.Context) error {
 		n.update(func(h *health) { h.lacksRecipients = false })
 	}
 	set := f.client.validators.Load()
-	epoch := f.nextBlocksEpoch()
-	if len(set.validators) == 0 {
-		return nil
-	}
+	next := f.nextBlockSlot()
+	epoch := f.chain.EpochOf(next)
+	epochOf := f.roster.recipientEpochs(f.chain, next)
 	var failure error
-	for indices := range slices.Chunk(set.indices, indicesAtOnce) {
-		r := request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation(epoch, indices)}
+	for indices := range slices.Chunk(f.roster.final(set.indices), indicesAtOnce) {
+		r := request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation(epochOf, indices)}
 		failure = cmp.Or(failure, f.client.tell(ctx, func(ctx context.Context, n *node) error {
 			err := n.post(ctx, r)
 			dropped := refusedWith(err, http.StatusGone) || refusedWith(err, http.StatusNotFound)
@@ -77,32 +76,35 @@ func (h *health) notePreparation(err error) {
 	}
 }
 
-// nextBlocksEpoch returns the epoch of the first block that is not yet past its deadline.
-func (f *follower) nextBlocksEpoch() duty.Epoch {
+// nextBlockSlot returns the slot of the first block that is not yet past its deadline.
+func (f *follower) nextBlockSlot() duty.Slot {
 	now := f.now()
 	slot, begun := f.chain.SlotAt(now)
 	_, due := f.chain.Window(duty.KindProposal, slot)
 	if begun && !now.Before(due) {
 		slot++
 	}
-	return f.chain.EpochOf(slot)
+	return slot
 }
 
-// followPolicies has the fee recipients sent again when a policy changes. A node knows only one recipient for each
-// validator. So it must hear the new one after the old epoch's last block, and before the new epoch's first.
+// followPolicies has the fee recipients sent again when a policy changes: after the block deadline of each of the old
+// epoch's last two slots. roster.recipientEpochs says why.
 func (f *follower) followPolicies(ctx context.Context) {
-	for epoch := f.nextBlocksEpoch(); ; {
-		_, due := f.chain.Window(duty.KindProposal, f.chain.FirstSlot(epoch+1)-1)
+	for next := f.nextBlockSlot(); ; {
+		_, due := f.chain.Window(duty.KindProposal, next)
 		select {
 		case <-time.After(min(due.Sub(f.now()), f.chain.UntilDue(f.now(), 1))): // the clock may be set meanwhile
 		case <-ctx.Done():
 			return
 		}
-		before := epoch
-		epoch = f.nextBlocksEpoch()
-		clockWasSet := epoch < before || epoch > before+1
-		if clockWasSet || epoch != before && f.client.validators.Load().changesIn(epoch) {
-			wait.Signal(f.prepareAgain)
+		before := next
+		next = f.nextBlockSlot()
+		for ahead := range duty.Slot(2) {
+			was, epoch := f.chain.EpochOf(before+ahead), f.chain.EpochOf(next+ahead)
+			clockWasSet := epoch < was || epoch > was+1
+			if clockWasSet || epoch != was && f.client.validators.Load().changesIn(epoch) {
+				wait.Signal(f.prepareAgain)
+			}
 		}
 	}
 }

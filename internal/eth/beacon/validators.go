@@ -56,15 +56,15 @@ func (s *validatorSet) find(index duty.ValidatorIndex) FollowedValidator {
 	return s.validators[at]
 }
 
-// preparation returns the body of a request that names some validators' fee recipients for an epoch.
-func (s *validatorSet) preparation(epoch duty.Epoch, indices []duty.ValidatorIndex) []byte {
+// preparation returns the body of a request that names some validators' fee recipients, each for its own epoch.
+func (s *validatorSet) preparation(epochOf func(duty.ValidatorIndex) duty.Epoch, indices []duty.ValidatorIndex) []byte {
 	type recipient struct {
 		FeeRecipient duty.Address        `json:"fee_recipient"`
 		Validator    duty.ValidatorIndex `json:"validator_index,string"`
 	}
 	recipients := make([]recipient, len(indices))
 	for i, index := range indices {
-		inForce, _ := duty.PolicyAt(s.find(index).Policies, epoch)
+		inForce, _ := duty.PolicyAt(s.find(index).Policies, epochOf(index))
 		recipients[i] = recipient{inForce.Policy.FeeRecipient, index}
 	}
 	return encode(recipients)

@@ -139,3 +139,19 @@ func (c *Contents) SetIzarKey(pool manifest.Digest, logged *poolstate.Validator,
 		}
 	}
 }
+
+// AdvanceIzarKey derives our secrets for each of a validator's generations in a final log in which we keep our seat.
+// It belongs in the change that saves a generation's certificate, since that generation may begin with the next slot.
+func (c *Contents) AdvanceIzarKey(final *poolstate.State, validatorID manifest.Digest) {
+	logged := final.Validator(validatorID)
+	if logged == nil {
+		return
+	}
+	h := c.IzarKeyOf(final.Pool, logged)
+	if h == nil {
+		return
+	}
+	if lineups, err := h.Certificate.Lineups(final, logged); err == nil {
+		c.SetIzarKey(final.Pool, logged, h.Advanced(lineups))
+	}
+}

@@ -33,11 +33,17 @@ type callerKind struct {
 	isOperator bool
 }
 
+// workQueue names the requests that wait for the same places: those of a kind, or of one key of that kind.
+type workQueue struct {
+	kind callerKind
+	key  manifest.Key // zero for the whole kind
+}
+
 // callers bounds the connections, the work and the memory that clients can make us hold. The zero value is ready.
 type callers struct {
 	mu      sync.Mutex
-	open    []*caller                    // oldest first
-	working map[callerKind]chan struct{} // a value for each request that is being served
+	open    []*caller                   // oldest first
+	working map[workQueue]chan struct{} // a value for each request that is being served
 }
 
 // caller is a client's connection. Each Write is one whole answer.
@@ -46,7 +52,7 @@ type caller struct {
 	all    *callers
 	key    manifest.Key
 	cancel context.CancelFunc // ends any wait of the request that is being served
-	place  chan struct{}      // at which that request is being worked on, or nil
+	places []chan struct{}    // those that the request holds
 
 	// The lock of all guards these.
 	kind   callerKind // as of the request
@@ -132,38 +138,50 @@ func (c *caller) Read(b []byte) (int, error) {
 }
 
 // beginWork waits for a place. A request outlives its connection, so without this bound a thief could pile up work by
-// calling again and again.
+// calling again and again. Only one request of each operator waits among its kind, so operators take turns.
 func (c *caller) beginWork(ctx context.Context, kind callerKind) error {
+	queues := []workQueue{{kind: kind}}
+	if kind.isOperator {
+		queues = []workQueue{{kind, c.key}, {kind: kind}}
+	}
+	for _, queue := range queues {
+		places := c.join(queue)
+		select {
+		case places <- struct{}{}:
+			c.places = append(c.places, places)
+		case <-ctx.Done():
+			c.endWork()
+			return net.ErrClosed
+		}
+	}
+	return nil
+}
+
+// join returns the places for which a queue waits.
+func (c *caller) join(queue workQueue) chan struct{} {
 	all := c.all
 	all.mu.Lock()
+	defer all.mu.Unlock()
 	if all.working == nil {
-		all.working = map[callerKind]chan struct{}{}
+		all.working = map[workQueue]chan struct{}{}
 	}
-	if all.working[kind] == nil {
+	if all.working[queue] == nil {
 		most := mostReading
-		if kind.access == logkeeper.Hot {
+		if queue.kind.access == logkeeper.Hot {
 			most = mostConnections
 		}
-		all.working[kind] = make(chan struct{}, most)
+		all.working[queue] = make(chan struct{}, most)
 	}
-	c.kind = kind
-	places := all.working[kind]
-	all.mu.Unlock()
-	select {
-	case places <- struct{}{}:
-		c.place = places
-		return nil
-	case <-ctx.Done():
-		return net.ErrClosed
-	}
+	c.kind = queue.kind
+	return all.working[queue]
 }
 
 // endWork may be called twice.
 func (c *caller) endWork() {
-	if c.place != nil {
-		<-c.place
-		c.place = nil
+	for _, place := range c.places {
+		<-place
 	}
+	c.places = nil
 }
 
 func (c *caller) Write(answer []byte) (int, error) {

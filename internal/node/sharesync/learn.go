@@ -30,6 +30,9 @@ func (y *Syncer) Learn(
 				cert.Records = append(cert.Records, laterRecords(&cert.Sharing)...)
 			}
 			if c.Learn(cert, beforeGenesis) {
+				if final := y.Logs.Final(cert.Pool); final != nil {
+					c.AdvanceIzarKey(final, cert.ValidatorID)
+				}
 				changed = true
 				news = append(news, cert.PublicKey)
 				reshared += int(min(cert.Generation, 1))

@@ -1,0 +1,44 @@
+package virtual_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+)
+
+// With two slots in an epoch, a new generation begins before the members' next periodic look at their keys.
+func TestARefreshUnderIzarLosesNoAttestation(t *testing.T) {
+	t.Parallel()
+	const scenario = "{validators: 2, slots: 64, slots_per_epoch: 2, proposal_share: 0, gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0}"
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		for _, slot := range []float64{2, 32} { // which fall in either half of that period
+			n.RunTo(slot)
+			n.Pool.Do(refreshAll)
+		}
+		n.ExpectAllLanded(0, 63)
+	})
+}
+
+func TestARefreshUnderIzarLosesNoBlock(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M859", `duties of slots 0 to 46 landed, want all`)
+	virtual.Run(t, izarSeats("slots: 48, proposal_share: 0.12"), func(n *virtual.Network) {
+		n.RunTo(1)
+		n.Pool.Do(refreshAll)
+		n.ExpectAllLanded(0, 47)
+	})
+}
+
+func TestTwoRestartsInTurnUnderIzarLoseNoBlock(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M860", `duties of slots 12 to 30 landed, want all`)
+	virtual.Run(t, izarSeats("slots: 32, proposal_share: 0.12"), func(n *virtual.Network) {
+		n.RunTo(1.9)
+		n.Operator(1).Restart(time.Second)
+		n.RunTo(9.9)
+		n.Operator(2).Restart(time.Second)
+		n.ExpectAllLanded(12, 31)
+	})
+}
