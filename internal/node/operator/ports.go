@@ -28,8 +28,8 @@ func (c Config) TryPorts(over sockets.Network, held ...string) error {
 		return failed("listen", err)
 	}
 	defer func() { _ = peers.Close() }() // it was never used
-	if network, carriesUDP := over.(sockets.UDPNetwork); carriesUDP {
-		datagrams, err := network.ListenUDP(trial(c.Listen))
+	if network, carriesUDP := over.(sockets.UDPNetwork); carriesUDP && trial(c.Listen) == c.Listen {
+		datagrams, err := network.ListenUDP(peers.Addr().String())
 		if err != nil {
 			return failed("listen", err)
 		}
