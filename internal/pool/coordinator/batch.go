@@ -241,6 +241,9 @@ func (p *Pool) CreateBatch(ctx context.Context, name string) (made MadeBatch, ou
 	if err := c.read(); err != nil {
 		return made, nil, err
 	}
+	if err := c.dropDiscardedPlan(); err != nil {
+		return made, nil, err
+	}
 	batch, err := p.wholeBatch(name)
 	if err = cmp.Or(err, c.openLedger()); err != nil {
 		return made, nil, err

@@ -213,3 +213,24 @@ func (w *world) loseHotKey() {
 	must(w.pool.ReplaceHotKey(w.Context(), vault.Light))
 	w.delegate(delegation(99, 0))
 }
+
+func TestAnotherFoldersDiscardEndsAMandatedPlan(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		must(w.planBatch("a", 2))
+		w.cutAt("open", nil, func() { must(w.pool.Create(w.Context())) })
+		w.equal("discarded", must(w.open(w.copyFolder("other", folder.KeyFile)).Discard(w.Context())), 2)
+		w.equal("made", w.done(w.pool.Create(w.Context())).Done, 0)
+		w.equal("planned anew", must(w.planBatch("a", 2)), true)
+		w.createBatch("a", 2)
+	})
+}
+
+func TestABatchReplacesItsPlanFromAnEarlierHotKey(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		must(w.planBatch("a", 2))
+		w.loseHotKey()
+		w.refused(planner.ErrPlanWaits.Error(), errorOf(w.planBatch("b", 1)))
+		w.ok(errorOf(w.planBatch("a", 2)))
+		w.createBatch("a", 2)
+	})
+}

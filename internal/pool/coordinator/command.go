@@ -134,6 +134,9 @@ func (c *command) begin(needed ...ripeChoice) error {
 		return err
 	}
 	c.shareCustomers()
+	if err := c.dropDiscardedPlan(); err != nil {
+		return err
+	}
 	// What waits stays in the status, and a command that needs it says so. Only a file for a wallet cannot be passed over.
 	err := c.confirmRipe(append(needed, c.isBackedByKeys)...)
 	if _, isExported := errors.AsType[*sender.ExportedError](err); isExported || c.ctx.Err() != nil {

@@ -47,7 +47,11 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 	if err := p.CheckHotKey(); err != nil {
 		return err
 	}
-	order, err := p.view().Plan(committees, options, time.Now())
+	pool := p.view()
+	if _, err := p.folder.Plan(); errors.Is(err, folder.ErrForeignPlan) { // it can never be made, so its own batch may replace it
+		pool.Planned = filter(pool.Planned, func(key mandate.NewKey) bool { return !planner.InBatch(pool.Log.Pool, options.Batch, key.ValidatorID) })
+	}
+	order, err := pool.Plan(committees, options, time.Now())
 	if err != nil {
 		return err
 	}
@@ -171,19 +175,6 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 	return r.Switch(c.ctx, jobs...)
 }
 
-// dropPlanIfMade removes the stored plan once each of its keys is final. Until then the log can lose some: a retirement
-// and the end of a delegation close open moves.
-func (c *command) dropPlanIfMade(stored []mandate.NewKey) error {
-	isOpen := func(key mandate.NewKey) bool {
-		v := c.FinalState().Validator(key.ValidatorID)
-		return v.Newest() == nil && !c.isTakenByOthers(v)
-	}
-	if len(stored) == 0 || slices.ContainsFunc(stored, isOpen) {
-		return nil
-	}
-	return c.folder.DropPlan()
-}
-
 // Discard gives up all that is ordered and has no switch yet: the plan, and each open move. It also gives up each new key
 // that has lost a share, or a member, before it got its deposit. It returns how many validators that concerns.
 func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
@@ -209,18 +200,6 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 		return 0, err
 	}
 	return len(planned) + count, p.folder.DropPlan()
-}
-
-// dropPlansOf gives up the plan if it has one of these validators.
-func (c *command) dropPlansOf(validatorIDs []manifest.Digest) error {
-	named := map[manifest.Digest]bool{}
-	for _, id := range validatorIDs {
-		named[id] = true
-	}
-	if !slices.ContainsFunc(c.planned, func(key mandate.NewKey) bool { return named[key.ValidatorID] }) {
-		return nil
-	}
-	return c.folder.DropPlan()
 }
 
 // lostKeys returns the validator ids of those of some validators that may be given up.

@@ -67,7 +67,6 @@ func (w *world) disturb(random *rand.Rand) {
 		w.reopen(folder.StoreFile)
 	case 2:
 		w.loseHotKey()
-		w.ok(w.pool.Folder().DropPlan()) // the lost key has signed it
 	case 3:
 		must(w.pool.Resume(w.Context()))
 	}

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -10,10 +11,13 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/sender"
 )
 
@@ -151,4 +155,64 @@ func TestAWalletsDeadlineIsThatOfANamedEpoch(t *testing.T) {
 		w.ok(w.pool.ReadLog(w.Context()))
 		w.equal("fee recipient", w.pool.State().PolicyAt(manifest.Digest{}, from).FeeRecipient, duty.Address{7})
 	})
+}
+
+// finishBy runs a command that deals or signs until it is done, and does what each stop asks for.
+func (w *world) finishBy(r route, command func(signed *mandatefile.File) (*report.Outcome, error)) {
+	w.Helper()
+	var signed *mandatefile.File
+	for range 5 {
+		outcome, err := command(signed)
+		_, isUnsigned := errors.AsType[*coordinator.UnsignedError](err)
+		switch {
+		case isUnsigned && r.byDraft && signed == nil:
+			signed = w.signOffline(err)
+		case !coordinator.IsHandedOn(err) || isUnsigned || !r.byWallet:
+			w.done(outcome, err)
+			return
+		case r.isSlow:
+			w.sendByDeadline(err)
+		default:
+			w.sendExported(err)
+		}
+	}
+	w.Fatal("the command comes to no end")
+}
+
+func TestAValidatorsLifeIsTheSameOnEachRoute(t *testing.T) {
+	t.Parallel()
+	for i := range 9 {
+		r, isDelegated := route{byDraft: i%3 == 1, byWallet: i > 2, isSlow: i > 5}, i%3 == 2
+		t.Run(fmt.Sprintf("%+v delegated %v", r, isDelegated), func(t *testing.T) {
+			inWorld(t, 4, func(w *world) {
+				ctx, records := w.Context(), 2
+				if isDelegated {
+					w.delegate(delegation(2, 2))
+					records += 2 // the delegation, and its exits
+				} else if r.byDraft {
+					w.sendGuardianAway()
+				}
+				if r.byWallet {
+					w.pool.Payment.ExportTo = w.path("transactions.json")
+				}
+				w.plan(four, four)
+				w.finishBy(r, func(signed *mandatefile.File) (*report.Outcome, error) {
+					if signed == nil {
+						return w.pool.Create(ctx)
+					}
+					if err := w.pool.Apply(ctx, signed); err != nil {
+						return nil, err
+					}
+					return w.pool.ResumeOrdered(ctx, signed.Mandates...)
+				})
+				var exits []deposits.Exit
+				w.finishBy(r, func(signed *mandatefile.File) (outcome *report.Outcome, err error) {
+					exits, outcome, err = w.pool.SignMandatedExits(ctx, nil, cmp.Or(signed, new(mandatefile.File)).Mandates)
+					return outcome, err
+				})
+				w.equal("certificates, deposits, exits and records",
+					[]int{len(w.certificates()), len(w.deposits("pool")), len(exits), w.laneLength()}, []int{2, 2, 2, records})
+			})
+		})
+	}
 }

@@ -16,6 +16,8 @@ var planFormat = codec.Define[plan]("lane plan", 1) // in `pool.db`; signed
 // plan is an order for new validators that has no mandate yet. Only the store has it.
 type plan struct {
 	Order mandate.Create `codec:"1,order"` // what the guardian is to sign
+	// LoggedBy is the log's last mandate at a time when the log had all of the plan's keys, or zero.
+	LoggedBy manifest.Digest `codec:"101,logged_by"`
 	// Signature is the hot key's. The guardian may sign a plan unseen, so whoever can write to the store must not
 	// choose it.
 	Signature manifest.Signature `codec:"2,signature,unsigned"`
@@ -86,4 +88,25 @@ func (f *Folder) SavePlan(order mandate.Create) error {
 // DropPlan removes the stored plan.
 func (f *Folder) DropPlan() error {
 	return cmp.Or(store.SaveDocument(f.Store, oldPlanFormat, nil), store.SaveDocument(f.Store, planFormat, nil))
+}
+
+// NotePlanLogged notes that the log had all of the stored plan's keys when this was its last mandate.
+// It leaves a plan alone that the hot key has not signed.
+func (f *Folder) NotePlanLogged(lastMandate manifest.Digest) error {
+	stored, digest, err := f.storedPlan()
+	if stored == nil || f.hotKey == nil || !manifest.KeyOf(f.hotKey).Signed(digest, stored.Signature) {
+		return err
+	}
+	stored.LoggedBy = lastMandate
+	stored.Signature = manifest.Sign(f.hotKey, manifest.SignedDigest(planFormat, *stored))
+	return store.SaveDocument(f.Store, planFormat, stored)
+}
+
+// PlanLoggedBy returns what NotePlanLogged has noted, or zero.
+func (f *Folder) PlanLoggedBy() (manifest.Digest, error) {
+	stored, _, err := f.storedPlan()
+	if stored == nil {
+		return manifest.Digest{}, err
+	}
+	return stored.LoggedBy, nil
 }
