@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +16,7 @@ After every start an operator assumes that its disk may be old. For that epoch i
 a plan that is on the disk, or that 2f+1 other members confirm. While the chain does not
 finalise, it also waits for 2f+1 other members to report the chain's source. Vouching has it
 go by its disk alone: by the highest source that the disk shows as signed or confirmed.
-It then also signs before it has read the pool's log, which would tell it if a validator had left.
+It then also signs before other members have confirmed the pool's log, which tells if a validator has left.
 Do it only if no part of this folder, keys.vault least of all, was ever restored from a backup
 or a snapshot, emptied, or used by a second process. Waiting costs some rewards; being wrong
 costs stake.
@@ -54,10 +53,11 @@ func vouchCommand(o *options) *cobra.Command {
 			if err := cli.Confirm(cmd, "vouch", vouchPhrase); err != nil {
 				return err
 			}
-			if _, err := statusToVouchFor(cmd.Context(), client, despiteSwitch); err != nil { // the log may have been read meanwhile
-				return err
+			vouch := client.Vouch
+			if despiteSwitch {
+				vouch = client.VouchDespiteSwitch
 			}
-			if err := client.Vouch(cmd.Context()); err != nil {
+			if err := vouch(cmd.Context()); err != nil {
 				return err
 			}
 			cli.Return(cmd, vouchResult{Vouched: true})
@@ -66,10 +66,12 @@ func vouchCommand(o *options) *cobra.Command {
 			return nil
 		}),
 	}
-	// Vouches for validators that the log has moved or stopped. Off, since an old disk is the usual cause, and would sign
-	// beside the new members. Set it only if the handover is stuck. Its gain was not measured, and it has no journal entry.
+	// Vouches for validators that the log has moved or stopped, or may have. Off, since an old disk would sign beside the
+	// new members. Set it only if the handover is stuck, or no view can be had.
+	// Its gain was not measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&despiteSwitch, "despite-switch", false,
-		"also vouch for validators whose move or stop is overdue; each that this operator has ever handed over gets SLASHED")
+		"also vouch for validators whose move or stop is overdue, or cannot be ruled out; "+
+			"each that this operator has ever handed over gets SLASHED")
 	cli.Returns[vouchResult](cmd)
 	return cmd
 }
@@ -78,14 +80,8 @@ func statusToVouchFor(ctx context.Context, client *monitor.Client, despiteSwitch
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	report, err := client.Status(ctx)
-	switch {
-	case err != nil:
-	case !report.Placed:
-		err = monitor.ErrUnplaced
-	case report.InDoubt > 0 && !despiteSwitch:
-		err = fmt.Errorf("the pool's log has moved or stopped %s that this disk has not handed over, so THE DISK IS PROBABLY OLD, "+
-			"and nothing was changed. Only if `splitkey pool status` shows that those handovers are stuck, see --despite-switch",
-			cli.Counted(report.InDoubt, "validator"))
+	if err != nil {
+		return report, err
 	}
-	return report, err
+	return report, monitor.CheckVouch(report.State.State, despiteSwitch)
 }

@@ -40,6 +40,8 @@ type Validator struct {
 	GenerationBounds `json:"-"`
 	// Vouched is the latest epoch that a vouch of the pool has named, or zero.
 	Vouched duty.Epoch `json:"-"`
+	// OfOldLog says that the generation is from before its pool's migration, which may be yet to come.
+	OfOldLog bool `json:"-"`
 
 	Index     duty.ValidatorIndex `json:"index"`
 	PublicKey tbls.PublicKey      `json:"pubkey"`

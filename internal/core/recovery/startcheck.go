@@ -22,6 +22,8 @@ type View struct {
 	Start Start
 	Pool  [32]byte
 	slashing.View
+	// HeadOnly says that we have no view of the start yet, and know only what Head and Halted say.
+	HeadOnly bool
 	// OldRelease has the peers that run the release before the chain's log, and so can give no view. It is empty once our
 	// copy of the log shows that the pool's migration has ended.
 	OldRelease map[cluster.OperatorID]bool
@@ -50,17 +52,16 @@ func (m *Machine) clearByPlans(v *cluster.Validator, p *poll) {
 		return
 	}
 	view := m.since.views[v.Pool]
-	if view.Halted[v.GenerationID()] {
-		return
-	}
 	plansOnOldRelease := func(member cluster.OperatorID) bool {
 		_, planned := p.reported[member]
 		return planned && view.OldRelease[member]
 	}
-	if len(p.reported) < v.Committee().Threshold() && !view.Clears(v, plansOnOldRelease) {
+	if len(p.reported) < v.Committee().Threshold() && (!view.Clears(v, plansOnOldRelease) || !m.Guard.TrustsViews(v)) {
 		return
 	}
-	m.Guard.Clear(v)
+	if m.Guard.Clear(v); !m.Guard.Cleared(v) {
+		return // the key is halted, or may be
+	}
 	delete(m.since.uncleared, v.GenerationID())
 	delete(m.since.inDoubt, v.GenerationID())
 	m.orders.Unblocked = true
@@ -73,7 +74,7 @@ func (m *Machine) clearByPlans(v *cluster.Validator, p *poll) {
 func (m *Machine) noteUncleared(found []*cluster.Validator) {
 	s := &m.since
 	s.uncleared, s.inDoubt = map[cluster.GenerationID]bool{}, map[cluster.GenerationID]bool{}
-	s.awaitStartCheck = nil
+	s.awaitStartCheck, s.awaitMigration = nil, 0
 	for _, v := range found {
 		if m.Guard.Cleared(v) {
 			continue
@@ -82,6 +83,9 @@ func (m *Machine) noteUncleared(found []*cluster.Validator) {
 		s.awaitStartCheck = append(s.awaitStartCheck, v.Index)
 		if s.views[v.Pool].Ended[v.GenerationID()] {
 			s.inDoubt[v.GenerationID()] = true
+		}
+		if view, told := s.views[v.Pool]; v.OfOldLog && told && (!view.Head.Opened || !view.HeadOnly && !view.HasOpening) {
+			s.awaitMigration++
 		}
 	}
 	slices.Sort(s.awaitStartCheck)

@@ -35,6 +35,9 @@ type Guard struct {
 	views         map[[32]byte]View                       // by pool
 	beyondDoubt   map[cluster.GenerationID]bool           // from Clear
 	unlessEnded   map[cluster.GenerationID]bool           // from ClearUnlessEnded
+	startEpoch    duty.Epoch
+	atWork        map[poolCommittee]bool  // from NoteStart
+	vouchedIn     map[[32]byte]duty.Epoch // from NoteVouch, by pool
 }
 
 // NewGuard returns a guard that allows nothing until OpenFrom is called.
@@ -69,6 +72,7 @@ func (g *Guard) Close() {
 		halts[pool] = View{Halted: view.Halted}
 	}
 	g.views = halts
+	g.atWork, g.vouchedIn = map[poolCommittee]bool{}, map[[32]byte]duty.Epoch{}
 	g.unlessEnded = map[cluster.GenerationID]bool{}
 	g.beyondDoubt = map[cluster.GenerationID]bool{}
 }

@@ -1,6 +1,8 @@
 package slashing
 
 import (
+	"maps"
+
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -17,6 +19,17 @@ type View struct {
 	Halted map[cluster.GenerationID]bool
 	// Agreed has the other operators that have given the same view since the start, by local id.
 	Agreed map[cluster.OperatorID]bool
+	// HasOpening says that Ended is from a log whose lane is open. A pool's old log alone may lack a move.
+	HasOpening bool
+	Head       Head
+}
+
+// Head is what the latest reading shows of a pool's migration. It needs no view of the start.
+type Head struct {
+	Opened bool // the lane is open, so no more keys can be halted. The other fields are then zero
+	Read   bool // the reading has succeeded
+	// Epoch is that of the head, unless the lane has a record that may be the opening of another old log than ours.
+	Epoch duty.Epoch
 }
 
 // Clears reports whether the view shows no end of a generation, and 2f of its other members have given the same view.
@@ -32,9 +45,15 @@ func (view View) Clears(v *cluster.Validator, also func(cluster.OperatorID) bool
 }
 
 // SetView takes a pool's view, in the place of any earlier one. It counts for generations that come later too.
+// No view takes a halt back, since it may be of final records that lack the opening.
 func (g *Guard) SetView(pool [32]byte, view View) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if earlier := g.views[pool].Halted; len(earlier) > 0 {
+		halted := maps.Clone(earlier)
+		maps.Copy(halted, view.Halted)
+		view.Halted = halted
+	}
 	g.views[pool] = view
 }
 
@@ -63,13 +82,13 @@ func (g *Guard) cleared(v *cluster.Validator) bool {
 	if v.Pool == [32]byte{} {
 		return false // with no pool, no log can show whether the key has left us
 	}
-	if g.halted(v) {
+	if g.halted(v) || g.mayBeHalted(v) {
 		return false
 	}
 	if g.unlessEnded[v.GenerationID()] && !g.views[v.Pool].Ended[v.GenerationID()] {
 		return true
 	}
-	return g.beyondDoubt[v.GenerationID()] || g.views[v.Pool].Clears(v, nil)
+	return g.beyondDoubt[v.GenerationID()] || g.views[v.Pool].Clears(v, nil) && g.trustsViews(v)
 }
 
 func (g *Guard) halted(v *cluster.Validator) bool { return g.views[v.Pool].Halted[v.GenerationID()] }

@@ -13,7 +13,6 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
-	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/migration"
 )
@@ -71,6 +70,7 @@ func (r *revival) haltAndStop() {
 	r.startAll(nil)
 	stop := r.startForAWhile(released.Operators...)
 	time.Sleep(2 * epoch)
+	r.vouchForIdleFolders()
 	r.must(r.pool.Migrate(r.ctx, migration.Choices{Accepted: []tbls.PublicKey{key}}, vault.Light, func(*migration.OldLog) {}))
 	time.Sleep(2 * epoch)
 	stop()
@@ -99,7 +99,7 @@ func TestNoRestartRestoreOrVouchRevivesAHaltedKey(t *testing.T) {
 					r.Errorf("after the restart, the halted key has landed %d votes", votes[0])
 				}
 				for _, name := range unaware {
-					r.must(testpool.Must(monitor.FindOver(r.host, r.Path(name, operator.StatusFile))).Vouch(r.ctx))
+					r.must(r.monitorOf(name).VouchDespiteSwitch(r.ctx))
 				}
 				if votes := r.votesIn(3); votes[0] > 0 || votes[1] == 0 {
 					r.Errorf("after the vouches, the halted key has landed %d votes, and another %d", votes[0], votes[1])
@@ -117,7 +117,7 @@ func TestNoRestartRestoreOrVouchRevivesAKeyWhileItsLogLoads(t *testing.T) {
 		r.load = func() { time.Sleep(4 * epoch) }
 		defer r.startForAWhile(unaware...)()
 		vouch := func(name string) error {
-			return testpool.Must(monitor.FindOver(r.host, r.Path(name, operator.StatusFile))).Vouch(r.ctx)
+			return r.monitorOf(name).VouchDespiteSwitch(r.ctx)
 		}
 		time.Sleep(epoch)
 		for _, name := range unaware {

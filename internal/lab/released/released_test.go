@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/chain"
@@ -55,10 +56,11 @@ func TestEachReleasesFoldersOpenSignMigrateAndReshare(t *testing.T) {
 				for _, name := range released.Operators {
 					r.startOperator(name)
 				}
-				r.expectEveryKeyToSign("after the upgrade")
+				r.expectEveryKeyToAwaitTheMigration()
 				r.connect()
 				r.useUnmigrated()
 				r.migrate()
+				r.expectEveryKeyToSign("after the migration")
 				r.refresh()
 				r.expectEveryKeyToSign("after a resharing")
 			})
@@ -125,7 +127,9 @@ func (r *revival) checkHistories() {
 }
 
 // startChain begins the chain again, with the same genesis and validators, and lets it run to some epochs after the stop.
-func (r *revival) startChain() {
+func (r *revival) startChain() { r.startChainAfter(5) }
+
+func (r *revival) startChainAfter(idle duty.Epoch) {
 	address := strings.TrimPrefix(r.beaconURL, "http://")
 	listener, err := r.host.Listen(address)
 	r.must(err)
@@ -144,7 +148,7 @@ func (r *revival) startChain() {
 	}
 	_, err = r.lab.Add(r.ctx, keys)
 	r.must(err)
-	for r.overview().Epoch < r.Seen.Epoch+5 {
+	for r.overview().Epoch < r.Seen.Epoch+idle {
 		time.Sleep(epoch)
 	}
 }

@@ -125,13 +125,16 @@ func TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped(t *testing.T) {
 		n.Operator(2).Restart(time.Second)
 		n.ExpectNoneLanded(12, 20)
 
-		if vouch(n, 1) == nil {
+		if n.Operator(1).Monitor().VouchDespiteSwitch(n.T.Context()) == nil {
 			n.T.Error("a vouch for an emptied store was taken")
 		}
 		expectAdvice(1, "Have a member whose store was never lost run `splitkey vouch`")
 		expectAdvice(2, "blocks in half of the slots")
 		expectAdvice(2, "`splitkey vouch` ends it too")
-		if err := vouch(n, 2); err != nil {
+		if vouch(n, 2) == nil {
+			n.T.Error("a vouch with no view and no flag was taken")
+		}
+		if err := n.Operator(2).Monitor().VouchDespiteSwitch(n.T.Context()); err != nil {
 			n.T.Fatal(err)
 		}
 		n.ExpectAllLanded(22, 26)

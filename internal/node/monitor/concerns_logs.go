@@ -19,10 +19,19 @@ func uncleared(r *review) []Concern {
 func (r *review) startCheckFix() string {
 	const byPlans = "It also ends in an epoch in which 2f+1 other members plan."
 	byVouch := "If no part of this folder was ever restored, emptied, copied or run twice, `splitkey vouch` ends it too."
-	if r.refusesVouch() {
+	switch {
+	case r.refusesVouch():
 		byVouch = vouchElsewhere
+	case r.HaltsUnread > 0:
+		byVouch = "`splitkey vouch` is refused until it has read the log."
+	case r.Unviewed > 0:
+		byVouch += " With no view, that takes --despite-switch."
 	}
 	var fixes []string
+	if r.AwaitMigration > 0 {
+		fixes = append(fixes, "It has seen no final migration of their pool. Until then the log can lack a move, "+
+			"so keys that have lain idle for two epochs wait: ask the pool to run `splitkey pool migrate`.")
+	}
 	if r.InDoubt > 0 {
 		fixes = append(fixes, "The pool's log has a resharing or a stop of theirs that is due: "+
 			"`splitkey pool status` says what its handover waits for.")

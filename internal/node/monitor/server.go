@@ -25,16 +25,11 @@ import (
 type Operator interface {
 	Observe() Snapshot
 	Upcoming(context.Context) (engine.Upcoming, error)
-	Vouch(context.Context) error
+	Vouch(ctx context.Context, despiteSwitch bool) error
 	Reload(context.Context) (Reloaded, error)
 	Restart(context.Context) error
 	CheckReach(context.Context) forwarder.Reach
 }
-
-// ErrUnplaced says that a vouching came too soon to count.
-var ErrUnplaced = errors.New("nothing was changed, " +
-	"since no beacon node has confirmed the operator's clock since its start; see `splitkey status`, " +
-	"and vouch once that is fixed")
 
 // portLimits are tight, since the port has no password and belongs to the process that signs. No request has a body.
 var portLimits = web.Limits{Strangers: 64, HeaderBytes: 16 << 10, Read: 10 * time.Second, Write: 10 * time.Second}
@@ -58,7 +53,9 @@ type Server struct {
 func Serve(over sockets.Network, address string, hosts []string, contactFile string, op Operator) (*Server, error) {
 	s := &Server{over: over, contactFile: contactFile, token: rand.Text()}
 	mux := routes(op)
-	mux.Handle("POST "+vouchPath, s.command(func(r *http.Request) (any, error) { return nil, op.Vouch(r.Context()) }))
+	mux.Handle("POST "+vouchPath, s.command(func(r *http.Request) (any, error) {
+		return nil, op.Vouch(r.Context(), r.URL.Query().Has(despiteSwitchQuery))
+	}))
 	mux.Handle("POST "+reloadPath, s.command(func(r *http.Request) (any, error) { return op.Reload(r.Context()) }))
 	mux.Handle("POST "+restartPath, s.command(func(r *http.Request) (any, error) { return nil, op.Restart(r.Context()) }))
 

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -23,10 +24,9 @@ type pool struct {
 	id   manifest.Digest
 	wake chan struct{}
 
-	// The Checker's lock guards these three.
-	inbox     inbox
-	wait      Wait
-	haltsTold recovery.Start // for which the engine has the halts of our copy of the log; only the pool's goroutine writes it
+	// The Checker's lock guards these two.
+	inbox inbox
+	wait  Wait
 
 	// Only the pool's goroutine uses the rest.
 	own  *check // nil until a start is placed
@@ -67,15 +67,15 @@ type check struct {
 	old    oldEnd  // by which that view goes
 	noView error
 	ended  map[cluster.GenerationID]bool
-	halted map[cluster.GenerationID]bool
-	told   *recovery.View // to the engine
+	isNew  bool           // the engine has yet to get this view
+	told   *recovery.View // to the engine, or nil
 }
 
 // oldEnd is where a pool's old log ends. Until the pool is migrated, that can change while the lane does not.
 type oldEnd struct {
 	entry  manifest.Digest
 	locked bool
-	opened bool // the opening may halt keys, although it lies after our start
+	opened bool // the opening fixes that end, although it lies after our start
 }
 
 func newPool(c *Checker, id manifest.Digest) *pool {
@@ -95,15 +95,18 @@ func (p *pool) run(ctx context.Context) {
 
 		var w Wait
 		maps.Copy(p.open, in.questions)
-		if state := p.Logs.Head(p.id); state != nil {
+		if state, head := p.readHead(); state != nil {
 			if start != nil {
-				p.tellHalts(*start, state)
+				in.read = p.begin(*start) || in.read
+				p.tellHead(state, head)
 			}
 			peers := p.peersIn(state)
 			p.answerPeers(ctx, peers, in.read)
 			if start != nil {
 				w = p.checkOwn(ctx, *start, state, peers, in)
 			}
+		} else if p.own != nil && p.own.told.Head.Read {
+			p.tellHead(nil, slashing.Head{}) // we serve the pool no more
 		}
 		p.mu.Lock()
 		p.wait = w
@@ -112,24 +115,46 @@ func (p *pool) run(ctx context.Context) {
 	}
 }
 
-// tellHalts waits for no view and asks no node. A halted key has no signing limit, so a vouch would otherwise have it sign.
-func (p *pool) tellHalts(start recovery.Start, state *poolstate.State) {
-	if !state.Opened || p.haltsTold == start {
-		return
+// readHead takes the epoch before the state, so that the state has all records up to that epoch's head.
+func (p *pool) readHead() (state *poolstate.State, head slashing.Head) {
+	head.Epoch, head.Read = p.Logs.LaneEpoch(p.id)
+	switch state = p.Logs.Head(p.id); {
+	case state == nil:
+	case state.Opened:
+		head = slashing.Head{Opened: true}
+	case state.Unexplained():
+		head.Epoch = 0
 	}
-	halted := haltedIn(state, p.Vault().Record.Identity)
-	switch own := p.own; {
-	case len(halted) == 0:
-	case own != nil && own.start == start && own.view != nil:
-		own.halted, own.told = halted, nil
-	default:
-		view := recovery.View{Start: start, Pool: p.id}
-		view.Halted = halted
-		p.Viewed(view)
+	return state, head
+}
+
+// begin forgets the check of any earlier start, and reports whether this start is new.
+func (p *pool) begin(start recovery.Start) bool {
+	if p.own != nil && p.own.start == start {
+		return false
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.haltsTold = start
+	p.own = &check{
+		start: start, question: question{Start: start.Epoch},
+		askedAt: map[cluster.OperatorID]time.Time{}, answers: map[cluster.OperatorID]answer{},
+	}
+	_, _ = rand.Read(p.own.question.Nonce[:]) // never fails
+	return true
+}
+
+// tellHead gives the engine the migration's halts, or how lately there were none. It waits for no view and asks no node.
+func (p *pool) tellHead(state *poolstate.State, head slashing.Head) {
+	view := recovery.View{Start: p.own.start, Pool: p.id, HeadOnly: true}
+	if told := p.own.told; told != nil {
+		if told.Head == head {
+			return
+		}
+		view = *told
+	}
+	if view.Head = head; head.Opened {
+		view.Halted = haltedIn(state, p.Vault().Record.Identity)
+	}
+	p.own.told = &view
+	p.Viewed(view)
 }
 
 // peersIn returns the names of our peers that are a pool's operators, by local id. No other peer learns the pool's id.
@@ -184,14 +209,6 @@ func answerOf(view logkeeper.View) *answer { return &answer{view.State.Lane.ID, 
 func (p *pool) checkOwn(
 	ctx context.Context, start recovery.Start, state *poolstate.State, peers map[cluster.OperatorID]string, in inbox,
 ) Wait {
-	if p.own == nil || p.own.start != start {
-		p.own = &check{
-			start: start, question: question{Start: start.Epoch},
-			askedAt: map[cluster.OperatorID]time.Time{}, answers: map[cluster.OperatorID]answer{},
-		}
-		_, _ = rand.Read(p.own.question.Nonce[:]) // never fails
-		in.read = true
-	}
 	own := p.own
 	for peer, m := range in.answers {
 		if m.Question == own.question {
@@ -203,12 +220,12 @@ func (p *pool) checkOwn(
 	}
 
 	w := Wait{Pool: state.Definition.Name}
-	if own.unanimous && own.told != nil && len(in.answers) == 0 {
+	if own.unanimous && !own.isNew && len(in.answers) == 0 {
 		return w // as in nearly every slot
 	}
 	view := recovery.View{Start: start, Pool: p.id, OldRelease: map[cluster.OperatorID]bool{}}
 	view.Ended, view.Agreed = own.ended, map[cluster.OperatorID]bool{}
-	view.Halted = own.halted
+	view.Halted, view.Head, view.HasOpening = own.told.Halted, own.told.Head, own.old.opened
 	askAgain := time.Duration(state.Definition.ChainSpec.SlotMS) * time.Millisecond / 2
 	for peer, name := range peers {
 		theirs, answered := own.answers[peer]
@@ -237,8 +254,8 @@ func (p *pool) checkOwn(
 
 	if own.view == nil {
 		w.NoView = own.noView.Error()
-	} else if told := own.told; told == nil || !maps.Equal(told.Agreed, view.Agreed) || !maps.Equal(told.OldRelease, view.OldRelease) {
-		own.told = &view
+	} else if told := own.told; own.isNew || !maps.Equal(told.Agreed, view.Agreed) || !maps.Equal(told.OldRelease, view.OldRelease) {
+		own.told, own.isNew = &view, false
 		p.Viewed(view)
 	}
 	return w
@@ -258,9 +275,8 @@ func (p *pool) look(ctx context.Context) {
 	if own.view != nil && *own.view == *answerOf(view) && own.old == old {
 		return
 	}
-	own.view, own.old, own.told = answerOf(view), old, nil
+	own.view, own.old, own.isNew = answerOf(view), old, true
 	own.ended = endedIn(view, p.Vault().Record.Identity, own.start.Epoch)
-	own.halted = haltedIn(view.State, p.Vault().Record.Identity)
 }
 
 func haltedIn(state *poolstate.State, identity manifest.Key) map[cluster.GenerationID]bool {

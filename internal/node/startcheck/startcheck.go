@@ -40,6 +40,7 @@ type Logs interface {
 	// Read is signalled after each reading. The Checker is its one receiver.
 	Read() <-chan struct{}
 	Head(pool manifest.Digest) *poolstate.State
+	LaneEpoch(pool manifest.Digest) (_ duty.Epoch, read bool)
 	FinalView(pool manifest.Digest, start duty.Epoch) (logkeeper.View, error)
 	View(ctx context.Context, pool manifest.Digest, start duty.Epoch) (logkeeper.View, error)
 }
@@ -144,29 +145,6 @@ func (c *Checker) Run(ctx context.Context) {
 		}
 		c.mu.Unlock()
 	}
-}
-
-// AwaitHalts reports whether the engine has been told of each key that our copies of the logs halt. It waits only a
-// little, and a log can take minutes to load.
-func (c *Checker) AwaitHalts(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*longestGathering)
-	defer cancel()
-	for slices.ContainsFunc(c.Logs.Pools(), c.owesHalts) {
-		if !wait.Sleep(ctx, gatherTime) {
-			return false
-		}
-	}
-	return true
-}
-
-func (c *Checker) owesHalts(id manifest.Digest) bool {
-	state := c.Logs.Head(id)
-	if state == nil || !state.Opened || !state.Definition.HasOldLog() { // only a migration halts keys
-		return state == nil
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.start == nil || c.pool(id).haltsTold != *c.start
 }
 
 // Wait says what the check of the last start still lacks in one pool. Peers are named as in the pool.

@@ -1,0 +1,53 @@
+package slashing_test
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
+)
+
+func TestNoLaterViewTakesAHaltBack(t *testing.T) {
+	g := newGuardRig(t)
+	g.SetView(tidewell, slashing.View{Halted: map[cluster.GenerationID]bool{g.validator.GenerationID(): true}})
+	if g.SetView(tidewell, shared); g.Cleared(g.validator) {
+		t.Error("a view of the final records, which lack the opening, has passed a halted key")
+	}
+}
+
+func TestWhatShowsAKeyOfTheOldLogInRecentUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		start     duty.Epoch
+		members   []cluster.OperatorID
+		watermark duty.Epoch
+		newStore  bool
+		want      bool
+	}{
+		"its committee has planned lately":   {start: 7, members: members, want: true},
+		"its committee has lain idle":        {start: 8, members: members},
+		"another committee has planned":      {start: 7, members: []cluster.OperatorID{1, 2, 3, 5}},
+		"the store may have lost its plans":  {start: 7, members: members, newStore: true},
+		"it has only just come to its seats": {start: 8, members: members, watermark: 6, want: true},
+	} {
+		store := openStore(t, memdisk.New())
+		guard := slashing.NewGuard(store, decimalChain)
+		guard.SetView(tidewell, shared)
+		active := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: members, PublicKey: tbls.PublicKey{1}}
+		queued := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: c.members, PublicKey: tbls.PublicKey{2}}
+		queued.LowWatermark.Target = c.watermark
+		if !c.newStore {
+			store.NoteNewShare(queued.PublicKey, 0)
+		}
+		if !guard.WritePlan(active, slashing.Plan{Slot: 53, Source: 4}) {
+			t.Fatal("the plan was refused")
+		}
+		guard.Close()
+		guard.NoteStart(c.start, []*cluster.Validator{queued, active})
+		if guard.SetView(tidewell, shared); guard.Cleared(queued) != c.want {
+			t.Errorf("%s: the views pass it: %v", name, !c.want)
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package startcheck
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/lab/oldlog"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
+)
+
+// The vault gets the halt too, but its save can fail.
+func TestTheEngineHearsOfAHaltWithOrWithoutAView(t *testing.T) {
+	old := oldlog.New(oldlog.Definition(4))
+	key := old.Create(testpool.ValidatorID(1), testpool.Secret(1), members)
+	opening := old.Opening()
+	opening.Halted = []uint32{uint32(old.State.Validators[key.ValidatorID].Position)}
+	pool, opened := old.Lane(), old.Open(opening).State
+	var view atomic.Pointer[logkeeper.View]
+	view.Store(&logkeeper.View{State: pool.State, Unheard: true})
+	run(t, pool, func(logs Logs) Logs { return migrated{logs, &view} }, func(w *world) {
+		expect := func(when string, head slashing.Head, headOnly bool) {
+			w.pass(slot)
+			got := w.lastView()
+			if got.Head != head || got.HeadOnly != headOnly || got.Halted[cluster.GenerationID{PublicKey: key.PublicKey}] != head.Opened {
+				w.Errorf("%s, the engine has %+v", when, got)
+			}
+		}
+		w.restart()
+		w.runTo(12)
+		expect("before the opening", slashing.Head{Read: true, Epoch: 12}, true)
+		w.ledger.SetFault(1, ledger.Fault{Down: true})
+		expect("with no node", slashing.Head{}, true)
+		view.Store(&logkeeper.View{State: opened, Unheard: true})
+		expect("with no view", slashing.Head{Opened: true}, true)
+		view.Store(&logkeeper.View{State: opened})
+		expect("with a view", slashing.Head{Opened: true}, false)
+	})
+}
