@@ -10,6 +10,8 @@
 
 A member knows its node's last 8 heads. An older parent passes if the slot before the proposal was empty, since it could as well be that slot's block.
 
+The simulated chain hid this. Under `own_blocks` a block is the head once it lands, and outside checkers hold the devnet to that. So orphaning takes the new key `orphan_old_parents`, and every report counts `old_parents`.
+
 **Cost.** A round change for each lagging leader.
 
-**Test.** `TestALeaderWhoseNodeLagsIsPassedOver`.
+**Test.** `TestALeaderWhoseNodeLagsIsPassedOver`, `TestNoBlockIsOrphanedForOneMembersLag`, `TestABlockOnAnOldParentIsOrphanedAndCountsAsLost`.

@@ -6,6 +6,6 @@
 
 **Cause.** The generation before may have used any leaf that was born under the watermark. So the new one waits for the next period.
 
-**Fix.** Not tried.
+**Fix.** Not tried. The handover would have to fall on the first epoch of the key's period. If the members put it off that long, the command would call it overdue, and restarts meanwhile would meet [M185](M185.md). So the pool's command should time its switch, unless the move is urgent.
 
 **Test.** `TestARefreshUnderIzarLosesNoBlock`.

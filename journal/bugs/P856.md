@@ -8,6 +8,8 @@
 
 **Fix.** We name validators only up to our highest index that a list of duties has had.
 
+At first that left a node untold for 9 s if its event stream opened late, since the first list waited for the stream. `TestStreamMayOpenWithItsFirstEvent` showed it in 8% of its runs. That wait is now 750 ms.
+
 **Cost.** After a start, the fee recipients follow the first list of duties.
 
 **Test.** `TestNoNodeHearsOfAValidatorWhoseDepositMayNotBeFinal`.

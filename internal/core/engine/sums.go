@@ -119,9 +119,16 @@ func (a *agreement) chooseSum(own []byte, candidates []qbft.Candidate) []byte {
 // nameSilent tells consensus of the members that have sent nothing in this slot, not even for the vote that a sum is of.
 // A sum has only the slot's end, and clocks that differ shorten that. It may have no time for a dead leader's round.
 func (a *agreement) nameSilent() {
+	var silent []qbft.Member
 	for place, meter := range a.meters {
 		if meter != nil && meter.lastFrame.Before(a.chain.Start(a.id.Slot)) {
-			a.consensus.NoteSilent(qbft.Member(place))
+			silent = append(silent, qbft.Member(place))
 		}
+	}
+	if len(silent) > a.voters.F() {
+		return // we were the one that was absent
+	}
+	for _, member := range silent {
+		a.consensus.NoteSilent(member)
 	}
 }

@@ -9,20 +9,23 @@ import "bytes"
 // costs no round. Members may differ on who is absent. They then meet in the later round, as after any timeout.
 func (i *Instance) nextRound() Round {
 	r := i.round + 1
-	for r < MaxRound && i.Absent(i.committee.Leader(r)) {
+	for r < MaxRound && (i.Absent(i.committee.Leader(r)) || i.stillSilent().has(i.committee.Leader(r))) {
 		r++
 	}
 	return r
 }
 
-// NoteSilent says that a member has been silent since well before this instance. If it is Absent too, its first vote is
-// hardly on the way, so a split first round is left for the next leader's round at once.
+// NoteSilent says that a member has been silent since well before this instance. Unless its first vote comes after all,
+// we wait neither for that vote nor for its round. The caller names at most f members.
 func (i *Instance) NoteSilent(m Member) { i.silent.add(m) }
 
-// roundAfterSplit returns the first round whose leader is not both silent and absent.
+// stillSilent returns those of the silent members that have cast no first vote.
+func (i *Instance) stillSilent() memberSet { return i.silent &^ i.log(1).prepares.voters }
+
+// roundAfterSplit returns the first round whose leader is not silent. Any other member's first vote may be on its way.
 func (i *Instance) roundAfterSplit() Round {
 	r := i.round + 1
-	for r < MaxRound && i.silent.has(i.committee.Leader(r)) && i.Absent(i.committee.Leader(r)) {
+	for r < MaxRound && i.stillSilent().has(i.committee.Leader(r)) {
 		r++
 	}
 	return r

@@ -55,7 +55,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 	f.workers.Go(func() { f.followPolicies(ctx) })
 	f.workers.Go(func() { f.repeat(ctx, reviewSlots, nil, (&reviewer{follower: f}).review) })
 	f.workers.Go(func() { f.repeat(ctx, epoch, f.doubts.raised, f.checkIndices) })
-	alarm := time.NewTimer(f.timeout)
+	alarm := time.NewTimer(f.pause) // a stream may open late, and the fee recipients wait for the first list
 	defer alarm.Stop()
 	for {
 		select {

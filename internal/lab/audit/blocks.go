@@ -18,6 +18,21 @@ func (r *run) complete(m duty.Message) bool {
 	return known && b.Flaw == ""
 }
 
+// hasOldParent reports whether a message is a block that builds neither on the canonical block before it,
+// nor on a late block of the slot before.
+func (r *run) hasOldParent(m duty.Message) bool {
+	header, isBlock := m.(duty.Header)
+	if !isBlock {
+		return false
+	}
+	before := r.slots[header.Slot-1].Block
+	return header.ParentRoot != r.slots[header.Slot].Parent && (before == nil || header.ParentRoot != *before)
+}
+
+func (r *run) orphanedForParent(m duty.Message) bool {
+	return r.scenario.OrphanOldParents && r.hasOldParent(m)
+}
+
 // checkBlocks checks the contents of the validly signed blocks. A Byzantine leader may write any graffiti.
 func (r *run) checkBlocks() (blinded, blobs int) {
 	for _, v := range r.validators {

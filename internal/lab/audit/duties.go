@@ -104,6 +104,9 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 		outcome.Miss = &Miss{cmp.Or(class.Excuse, r.cause(v, d)), r.troubles(d, conditions)}
 	}
 	r.result.Outcomes = append(r.result.Outcomes, outcome)
+	if came := v.submission(d); came != nil && r.hasOldParent(came.message) {
+		r.result.Report.OldParents++
+	}
 	r.countLiarsDuty(owing.Operators, r.cluster.StartMS(d.Slot), landed != nil)
 
 	if r.network.UnderIzar(d.Slot) {
@@ -159,7 +162,8 @@ func (r *run) landing(v *validator, d record.Duty) (m duty.Message, latency int6
 		opening = r.slots[d.Slot].BlockAtMS
 	}
 	for _, s := range v.submissions {
-		if fulfils(s.message, d) && s.firstMS() <= r.cluster.DutyDueMS(d.Kind, d.Slot) && r.complete(s.message) {
+		inTime := s.firstMS() <= r.cluster.DutyDueMS(d.Kind, d.Slot)
+		if fulfils(s.message, d) && inTime && r.complete(s.message) && !r.orphanedForParent(s.message) {
 			return s.message, max(s.firstMS()-opening, 0)
 		}
 	}
@@ -216,6 +220,8 @@ func (r *run) fate(v *validator, d record.Duty) string {
 		return "was invalid: " + r.blocks[came.message.Root()].Flaw
 	case !r.complete(came.message):
 		return "came without its blobs or payload"
+	case r.orphanedForParent(came.message):
+		return "was orphaned, since it skipped a block"
 	}
 	return fmt.Sprintf("came %d ms late", came.firstMS()-r.cluster.DutyDueMS(d.Kind, d.Slot))
 }

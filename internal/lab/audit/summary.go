@@ -55,7 +55,8 @@ func (r *Result) Summary() string {
 	say("Heads       %d of %d eligible attestations landed with the right head; plain clients would have had %.1f",
 		report.RightHead, report.HeadVotes, report.PlainRightHead)
 	say("  stressed  %d of the %d that landed", report.StressedRightHeads, report.LandedStressedAttestations)
-	say("Chain       %d slots empty, %d orphaned", report.EmptySlots, report.OrphanedSlots)
+	say("Chain       %d slots empty, %d orphaned; %d of our blocks on an old parent",
+		report.EmptySlots, report.OrphanedSlots, report.OldParents)
 	if report.UnplannedFaults > 0 {
 		say("Unplanned   %d faults were made by other means than the scenario", report.UnplannedFaults)
 	}

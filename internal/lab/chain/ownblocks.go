@@ -64,11 +64,12 @@ func (w *World) LandSelfBuilt(header duty.Header, now func() time.Duration) time
 func (w *World) land(header duty.Header, selfBuilt bool, now func() time.Duration) time.Duration {
 	proposer, ours := w.ownProposer(header.Slot)
 	start := w.Start(header.Slot)
+	orphaned := ours && w.plan.OrphanOldParents && header.ParentRoot != w.Head(header.Slot-1)
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
 	at := now().Truncate(time.Millisecond) // the record has whole milliseconds
 	_, taken := w.own.landed[header.Slot]
-	if ours && proposer == header.Proposer && !taken && at <= w.timesOf(header.Slot).proposalDeadline {
+	if ours && proposer == header.Proposer && !taken && !orphaned && at <= w.timesOf(header.Slot).proposalDeadline {
 		w.own.landed[header.Slot] = block{slot: header.Slot, root: header.Root(), came: max(at, start)}
 		if selfBuilt {
 			w.own.envelopes[header.Slot] = never

@@ -52,6 +52,7 @@ type Report struct {
 
 	EmptySlots      int `json:"empty_slots"`
 	OrphanedSlots   int `json:"orphaned_slots"`
+	OldParents      int `json:"old_parents"`      // our signed blocks that skip the canonical block before them
 	UnplannedFaults int `json:"unplanned_faults"` // made by other means than the scenario
 
 	EligibleProposals          int `json:"eligible_proposals"`

@@ -98,12 +98,16 @@ func (s *Scenario) read(node *yaml.Node) error {
 		"import_spread_ms": &s.ImportSpreadMS, "empty_share": &s.EmptyShare, "tpm_share": &s.TPMShare,
 		"proposal_share": &s.ProposalShare, "block_kb": &s.BlockKB, "spare_ceremonies": &s.SpareDKGs, "network": &network, "events": &events,
 		"build_ms": &s.BuildMS, "own_blocks": &s.OwnBlocks, "dialects": &s.Dialects, "joiners": &s.Joiners,
+		"orphan_old_parents": &s.OrphanOldParents,
 	}
 	maps.Copy(keys, s.fields())
 	maps.Copy(keys, s.gloasFields())
 	given, err := keys.read(node)
 	if err != nil {
 		return err
+	}
+	if s.OrphanOldParents && !s.OwnBlocks {
+		return errors.New("orphan_old_parents needs own_blocks: true")
 	}
 	if s.EthereumTimes {
 		if slices.Contains(given, "deadline_ms") {

@@ -13,9 +13,10 @@ const blobKB = 128
 
 // Scenario is the shape of a run. Its YAML keys are a contract with outside checkers.
 //
-// Its three switches are off, so that a scenario that does not name them keeps its meaning. Turn on EthereumTimes and
-// OwnBlocks to judge votes and blocks as mainnet would (journal/decisions/third-edition.md). Turn on SpareDKGs, which
-// has no journal entry, if liars are to keep their seats until duties begin. What they gain was not measured.
+// Its four switches are off, so that a scenario that does not name them keeps its meaning. Turn on EthereumTimes, OwnBlocks
+// and OrphanOldParents to judge votes and blocks as mainnet would (journal/decisions/third-edition.md, journal/bugs/M850.md).
+// Turn on SpareDKGs, which has no journal entry, if liars are to keep their seats until duties begin.
+// What they gain was not measured.
 type Scenario struct {
 	Name           string          `yaml:"name"`                  // names the run in its report
 	Seed           uint64          `yaml:"seed"`                  // gives the committees and every draw
@@ -50,6 +51,9 @@ type Scenario struct {
 	OwnBlocks bool     `yaml:"own_blocks"`
 	Dialects  []string `yaml:"dialects,flow"`              // operator i's node speaks entry i modulo the length
 	SpareDKGs bool     `yaml:"spare_ceremonies,omitempty"` // Byzantine operators lie in duties only, and not in DKGs
+	// With own_blocks, the chain orphans a block of ours that skips the canonical block before it. Its slot stays empty,
+	// and its duty counts as missed. Without this key such blocks land, and are only counted.
+	OrphanOldParents bool `yaml:"orphan_old_parents,omitempty"`
 	// So many of the last operators run from the start, but the pool has not admitted them. The pool then chooses the
 	// committees, with each operator's region and one of 12 providers as labels. It needs `--keys dkg`.
 	Joiners int `yaml:"joiners,omitempty"`
