@@ -53,9 +53,6 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
-// exitUnknown is the state of an exit whose answer was lost. The beacon node may have taken it.
-const exitUnknown exitState = "unknown"
-
 // broadcast sends every exit before it looks into any refusal, since exits may be needed in a hurry.
 // Of several exits for one index it tries each until one is taken, since an early exit may be void.
 func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exits []deposits.Exit, result *exitsResult) error {

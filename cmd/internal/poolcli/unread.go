@@ -14,7 +14,7 @@ func (p openPool) joinUnread(err error, needsWholeLog bool) error {
 	if code == cli.Interrupted {
 		return err
 	}
-	for _, failure := range []error{unread.Log, unread.Store} {
+	for _, failure := range []error{unread.Log, unread.Store, unread.Unconfirmed} {
 		if failure != nil {
 			cli.NoteUnread(p.cmd, failure.Error())
 		}
@@ -33,6 +33,8 @@ func (p openPool) joinUnread(err error, needsWholeLog bool) error {
 		p.cmd.PrintErrf("WARNING: %s.\nSo this may lack the plan, and which deposits are written.\n", cli.Printable(unread.Store.Error()))
 	}
 	switch {
+	case unread.Log == nil && unread.Unconfirmed != nil && mayBeWrong:
+		return errors.Join(unread.Unconfirmed, err)
 	case unread.Log == nil:
 	case mayBeWrong && unread.Store == nil:
 		return cli.Behind.Wrap(doubt(unread.Log, err))

@@ -120,3 +120,26 @@ func TestARequestForAllFindsValidatorsWhoseCertificatesTheFolderLacks(t *testing
 		t.expect(row{line: "request exit --all", code: cli.Incomplete}, "LEAVES OUT 2 validators")
 	})
 }
+
+func TestACreationFailsIfNoNodeSaysWhetherDepositsCount(t *testing.T) {
+	withTable(t, func(t *table) {
+		t.expect(row{line: "plan --validators 1"}, "")
+		t.Pool.Node.Use(virtual.On("/config/spec", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			http.Error(w, "down", http.StatusServiceUnavailable)
+		}))
+		_, err := t.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { return p.Create(ctx) })
+		if _, records := t.spent(); err == nil || !strings.Contains(err.Error(), "still takes deposits") || records != 2 {
+			t.T.Errorf("the log has %d records, want 2: %v", records, err)
+		}
+	})
+}
+
+func TestACommandSaysWhyItCouldNotConfirmWhatItNeeds(t *testing.T) {
+	withTable(t, func(t *table) {
+		t.expect(row{line: "delay 5m GUARDIAN"}, "")
+		t.expect(row{line: "withdrawal-address ADDRESS GUARDIAN", want: []string{"waiting.#=1"}}, "")
+		t.RunFor(5 * time.Minute)
+		t.setFault(ledger.Fault{PoolIsFull: true})
+		t.expect(row{line: "plan --validators 1 --withdrawal-address ADDRESS", code: cli.Failed}, "txpool is full")
+	})
+}

@@ -142,6 +142,9 @@ func (c *command) begin(needed ...ripeChoice) error {
 	if _, isExported := errors.AsType[*sender.ExportedError](err); isExported || c.ctx.Err() != nil {
 		return err
 	}
+	if err != nil {
+		c.unconfirmed = fmt.Errorf("cannot put in force a mandate whose delay has passed: %w", err)
+	}
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/pool/api"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/sender"
@@ -124,5 +125,21 @@ func TestTheAutoReplacerFreesTheFolderWhileFinalityStalls(t *testing.T) {
 		w.runReplacer(20)
 		owner.Wait()
 		w.equal("operator 8 has a seat", slices.Contains(w.theValidator().Members(), 8), false)
+	})
+}
+
+func TestAJobFreesTheFolderWhileFinalityStalls(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.copyFolder("service", folder.KeyFile, folder.StoreFile, folder.DelegatedKeyFile(w.delegate(delegation(1, 0))))
+		worker := api.Worker{Open: w.openService(folder.Access{Password: password, Cost: vault.Light})}
+		w.ledger.StallFinality(true)
+		time.AfterFunc(10*epochLength, func() {
+			if pool, err := worker.Open(w.Context()); err != nil || pool.Close() != nil {
+				w.Errorf("a command cannot have the folder: %v", err)
+			}
+			w.ledger.StallFinality(false)
+		})
+		_, keys, err := worker.Do(w.within(20), api.Order{Name: "a", Create: &api.CreateRequest{Count: 1}}, func(string) {})
+		w.equal("the error, keys and records", []any{err, len(keys), w.laneLength()}, []any{nil, 1, 3})
 	})
 }

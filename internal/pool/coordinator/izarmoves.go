@@ -103,8 +103,8 @@ func (c *command) findLackingNewcomers(validators []*validator) map[tbls.PublicK
 
 // izarKeysCount reports whether our beacon node shows that Heze or Izar has come.
 func (c *command) izarKeysCount() bool {
-	rules := c.presentRules(c.ctx)
-	return rules != nil && (rules.Name == duty.Heze || rules.HashBased)
+	rules, err := c.presentRules(c.ctx)
+	return err == nil && (rules.Name == duty.Heze || rules.HashBased)
 }
 
 // dropReady asks the members, and drops the jobs whose newcomer is ready, or whose validator has no leanXMSS key.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/big"
+	"os"
 	"regexp"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 )
 
@@ -186,5 +188,16 @@ func TestTheEtherThatAnEmptyPayerIsAskedForIsEnough(t *testing.T) {
 		w.ledger.SetBaseFee(wallet.Gwei * 9 / 8) // after one full block
 		w.pass(1)
 		w.ok(w.pool.Bar(w.Context(), []id{4}))
+	})
+}
+
+func TestADelegationRevokesTheFoldersOtherOne(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		older := w.path("pool", folder.DelegatedKeyFile(must(w.pool.Delegate(w.Context(), delegation(500, 50)))))
+		w.ok(os.Rename(older, w.path("aside")))
+		newer := must(w.pool.Delegate(w.Context(), delegation(500, 50)))
+		w.ok(os.Rename(w.path("aside"), older))
+		must(w.pool.Delegate(w.Context(), delegation(1, 0)))
+		w.equal("the delegated keys", w.pool.FinalState().DelegatedKeys(), []mandate.SigningKey{mandate.Ed25519(newer)})
 	})
 }

@@ -167,22 +167,25 @@ func (p *Pool) IzarKeys() (map[tbls.PublicKey]xmss.PublicKey, error) {
 	return byValidator, err
 }
 
-// checkTakesDeposits fails if our beacon node shows that Izar has come.
+// checkTakesDeposits fails if Izar has come, or if our beacon node cannot say. A chain that has not begun needs no node.
 func (p *Pool) checkTakesDeposits(ctx context.Context) error {
-	if rules := p.presentRules(ctx); rules != nil && rules.HashBased {
+	rules, err := p.presentRules(ctx)
+	if err != nil && p.Beacon != nil && p.log.HeadBlock().Time > 0 && p.State().EpochAt(time.Now()) > 0 {
+		return fmt.Errorf("cannot find out whether the chain still takes deposits: %w", err)
+	}
+	if err == nil && rules.HashBased {
 		return errors.New("since Izar, the chain only refunds a deposit for a BLS key, and this release writes no other")
 	}
 	return nil
 }
 
-// presentRules returns nil if our beacon node does not answer.
-func (p *Pool) presentRules(ctx context.Context) *duty.Rules {
+func (p *Pool) presentRules(ctx context.Context) (*duty.Rules, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
 	chain, err := p.Chain(ctx)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	slot, _ := chain.SlotAt(time.Now())
-	return chain.RulesAt(slot)
+	return chain.RulesAt(slot), nil
 }

@@ -12,13 +12,15 @@ import (
 type Unread struct {
 	Log   error // wraps logcopy.ErrMayBeBehind
 	Store error
+	// Unconfirmed says why a command has gone on without a mandate that it should have confirmed first.
+	Unconfirmed error
 	// Operators did not answer the last command.
 	Operators []cluster.OperatorID
 }
 
 // Unread returns what the commands so far could not learn.
 func (p *Pool) Unread() Unread {
-	unread := Unread{Store: p.folder.Store.Unread()}
+	unread := Unread{Store: p.folder.Store.Unread(), Unconfirmed: p.unconfirmed}
 	if err := p.CheckCurrent(); !errors.Is(err, logcopy.ErrNotAsked) {
 		unread.Log = err
 	}
