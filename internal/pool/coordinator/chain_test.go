@@ -268,8 +268,9 @@ func TestAStoreThatHidesOrForgesRecordsMisleadsNoCommand(t *testing.T) {
 }
 
 func TestASecondRunWaitsForTheRecordOfTheKilledOne(t *testing.T) {
-	inWorld(t, 4, func(w *world) {
+	eachRepeat(t, func(w *world, between func()) {
 		w.killedAt("waiting for a block", 1, func(ctx context.Context) { _ = w.pool.SetDelay(ctx, 2*poolDelay) })
+		between()
 		w.ok(w.pool.SetDelay(w.Context(), 2*poolDelay))
 		w.equal("records, and the final delay", []any{w.laneLength(), w.pool.FinalState().Delay}, []any{1, 2 * poolDelay})
 	})
