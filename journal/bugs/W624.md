@@ -10,7 +10,7 @@ Case: rebalance-takes-silence-for-balance
 
 **Cause.** Silent operators were left out, and not reported.
 
-**Fix.** It makes the moves that it can, and then fails with `incomplete` and their names. A dry run warns.
+**Fix.** It makes the moves that it can, and then fails with `incomplete` and their names. A dry run warns. Only an operator that could gain a seat, or has one, counts: the first fix also failed for a dead operator that had been replaced, and the pool's walk-through caught that.
 
 **Cost.** None.
 

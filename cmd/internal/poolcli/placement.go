@@ -304,14 +304,19 @@ func (p openPool) previewRebalance(ctx context.Context) error {
 
 // checkAllWereWeighed fails if a silent operator could have gained a seat, or has kept a validator from moving.
 func (p openPool) checkAllWereWeighed(passedOver int) error {
+	seats, barred := map[cluster.OperatorID]int{}, p.Barred()
+	for _, operator := range p.Assess().Load {
+		seats[operator.ID] = operator.Seats
+	}
 	silent := slices.DeleteFunc(p.Unread().Operators, func(id cluster.OperatorID) bool {
-		return passedOver == 0 && slices.Contains(p.Barred(), id)
+		mayGainSeat := p.State().Admitted(id) && !slices.Contains(barred, id)
+		return !mayGainSeat && (passedOver == 0 || seats[id] == 0)
 	})
 	if len(silent) == 0 {
 		return nil
 	}
 	return cli.Incomplete.Errorf("a rebalance leaves out the operators that do not answer, and their validators: %s. "+
-		"Run it again once they are back, or replace and bar them", p.names().list(silent))
+		"Run it again once they are back, or replace or bar them", p.names().list(silent))
 }
 
 func (p openPool) sayBalance(passedOver int) {

@@ -143,3 +143,12 @@ func TestACommandSaysWhyItCouldNotConfirmWhatItNeeds(t *testing.T) {
 		t.expect(row{line: "plan --validators 1 --withdrawal-address ADDRESS", code: cli.Failed}, "txpool is full")
 	})
 }
+
+func TestARebalanceNeedsNoOperatorThatWasReplaced(t *testing.T) {
+	withTable(t, func(t *table) {
+		t.RunTo(slotsWithDuties)
+		t.Operator(4).Kill()
+		t.expect(row{line: "replace OP4 GUARDIAN", want: []string{"done=2"}}, "")
+		t.expect(row{line: "rebalance GUARDIAN", want: []string{"done=0"}}, "")
+	})
+}
