@@ -234,3 +234,13 @@ func TestABatchReplacesItsPlanFromAnEarlierHotKey(t *testing.T) {
 		w.createBatch("a", 2)
 	})
 }
+
+func TestAReplacementTakesANewKeyWhoseLeaverNeverConfirmed(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		must(w.planBatch("a", 1, four...))
+		w.killBatch("a")
+		w.nodes[4].kill()
+		w.equal("reshared", w.done(w.pool.Replace(w.Context(), 4)).Done, 1)
+		w.createBatch("a", 1)
+	})
+}

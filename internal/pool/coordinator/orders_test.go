@@ -26,7 +26,8 @@ var drawnOrders = []int{2, 1, 2}
 func (w *world) pursue(ctx context.Context, order int) (keys []tbls.PublicKey, _ error) {
 	name := strconv.Itoa(order)
 	if order == len(drawnOrders)-1 {
-		made, _, err := w.pool.CreateOnce(ctx, coordinator.Request{Name: name, Count: drawnOrders[order]})
+		made, outcome, err := w.pool.CreateOnce(ctx, coordinator.Request{Name: name, Count: drawnOrders[order]})
+		w.Log("the job:", outcome)
 		for _, d := range made {
 			keys = append(keys, d.PublicKey)
 		}
@@ -36,6 +37,7 @@ func (w *world) pursue(ctx context.Context, order int) (keys []tbls.PublicKey, _
 		return nil, err
 	}
 	made, outcome, err := w.pool.CreateBatch(ctx, name)
+	w.Log("batch", name+":", outcome)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +64,7 @@ func (w *world) disturb(random *rand.Rand) {
 	}
 	switch w.reopen(); fault {
 	case 0:
-		must(w.pool.Replace(w.Context(), 4))
+		w.Log("the replacement:", must(w.pool.Replace(w.Context(), 4)))
 	case 1:
 		w.reopen(folder.StoreFile)
 	case 2:

@@ -316,7 +316,9 @@ func (m *mover) move(request planner.Request) (*report.Outcome, error) {
 		}
 		m.scope = filter(deferred, func(validatorID manifest.Digest) bool {
 			last := m.runner.Last(validatorID)
-			return last.Err == nil || errors.Is(last.Err, planner.ErrUnderWay)
+			// A new key's job also fails for one silent member, which may be the very one that is to leave.
+			isCertified := last.Kind == poolstate.Create && last.Certificate != nil
+			return last.Err == nil || isCertified || errors.Is(last.Err, planner.ErrUnderWay)
 		})
 		if err := m.survey(m.current(m.scope)); err != nil {
 			return m.conclude(m.runner, err)
