@@ -39,7 +39,7 @@ FIRST_SCENARIOS := tiny|kill-power-loss
 FIRST_E2E       := ^TestScenarios$$/^($(FIRST_SCENARIOS))$$|^TestFsync|^TestOperatorsCommands|^TestOperatorGoesOn|^TestThePoolSeesEachCase$$/nodes_stop|^TestThePoolSeesEachCase$$/link
 
 # These try many seeds, or every step of a command, or are slow for another reason. `make sweeps` runs them, so that `make test` fits two cores.
-sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash RandomHistories NoSecondImport WrongFields$$ \
+sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash EachPairOfSeating APolicyWaitsForTheOld RandomHistories NoSecondImport WrongFields$$ \
 	ATrueSumThatOneMemberHas ANodeThatCannotCheckASum NoLiarsOffers ALargeFarCommitteeLands \
 	ACommitteeNamesMoreRightHeads ACommitteeThatIsStoppedAndStarted EachFaultShowsInEachView AddingAndRemovingNodes \
 	ASnapshotOfAProcessThatCarriedOn FarCommittees TheTableTakesConstantTime NoLeaderTakesTheFees SeedsThat \

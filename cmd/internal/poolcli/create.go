@@ -59,6 +59,7 @@ func planCommand(o *poolOptions) *cobra.Command {
 		Long: `Choose a committee for each new validator:
 within each operator's capacity, evenly, and with no hard label on a third of a committee or more.
 The members are asked to call each other, and an operator that is cut off from the others gets no seat.
+Nor does one that must upgrade, or one that does not answer while the others suffice.
 If this folder's delegation lists their address, they get only its operators, and its fee recipient for that address.
 The plan stays in this folder until "pool create"; "pool discard" gives it up.
 The same command changes nothing while its plan waits, and plans as many again once they are made.

@@ -111,7 +111,7 @@ func resumeCommand(o *poolOptions) *cobra.Command {
 		Long: `Carry out each mandate to create or reshare that is in the log.
 Finish what an interrupted command began.
 Confirm each admission, new guardian, shorter delay and withdrawal address whose delay has passed.
-That takes no guardian, unless a resharing must be dealt again, or needs other members.
+That takes no guardian, unless a resharing must be dealt again. It exchanges no member.
 An import is finished by "pool import", and a stop by "pool stop": those have the whole keys.`,
 		Args: cobra.NoArgs,
 	}

@@ -127,6 +127,7 @@ func withCode(err error) error {
 	case errors.Is(err, logcopy.ErrMayBeBehind):
 		return cli.Behind.Wrap(err)
 	case errors.Is(err, coordinator.ErrOtherBatch), errors.Is(err, coordinator.ErrGivenUp), errors.Is(err, planner.ErrPlanWaits),
+		errors.Is(err, report.ErrConflict),
 		errors.Is(err, requests.ErrWrittenBefore):
 		return cli.Conflict.Wrap(err)
 	}

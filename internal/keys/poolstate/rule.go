@@ -47,6 +47,26 @@ func (r *RuleInForce) ReadyFor(leaver cluster.OperatorID) time.Time {
 	return r.BegunAt.Time().Add(r.Pause)
 }
 
+// PauseEnd is the rule's ReadyFor, with a further pause if the latest leaver has lost a seat after its own had ended.
+// A replacement that was not dealt begins none, so a leaver whose seats cannot move holds up no other.
+//
+// The members accuse nobody before then. The fold goes by ReadyFor alone, since every release must judge a record alike.
+func (s *State) PauseEnd(leaver cluster.OperatorID) time.Time {
+	first := s.Rule.ReadyFor(leaver)
+	end := first
+	if first.IsZero() {
+		return end
+	}
+	replacedAt := func(v *Validator) time.Time { return v.ReplacedTo.Time().Add(-s.EpochLength()) }
+	for v := range s.Like(func(v *Validator) bool { return !replacedAt(v).Before(first) }) {
+		isDealt := func(g Generation) bool { return g.Leaver == s.Rule.Leaver && g.FirstEpoch > s.epochAt(v.ReplacedTo) }
+		if next := replacedAt(v).Add(s.Rule.Pause); next.After(end) && slices.ContainsFunc(v.Generations, isDealt) {
+			end = next
+		}
+	}
+	return end
+}
+
 // Replacement opens moves under the auto-replace policy. A replacement with no seats closes all moves that the rule has open.
 type Replacement struct {
 	Leaver cluster.OperatorID `codec:"1,leaver"` // the operator that loses its seats

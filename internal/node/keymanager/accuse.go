@@ -49,6 +49,9 @@ func (pc *poolConnection) accuse(accusations []poolstate.Accusation) ([]manifest
 		if err := pc.m.watch.checkSuspected(pc.log.Head, a.Leaver); err != nil {
 			return none, err
 		}
+		if now.Before(pc.log.Head.PauseEnd(a.Leaver)) {
+			return none, errors.New("the auto-replace policy has replaced another operator within its pause")
+		}
 		return manifest.Sign(c.Identity, a.Digest()), nil
 	})(accusations)
 }

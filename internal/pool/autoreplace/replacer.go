@@ -174,8 +174,7 @@ func Mend(ctx context.Context, pool *coordinator.Pool, calledFor Report, say fun
 		failures = pool.CloseReplacements(ctx)
 	}
 	for _, leaver := range calledFor.due() {
-		rule := pool.State().Rule
-		if rule == nil || time.Now().Before(rule.ReadyFor(leaver)) {
+		if pool.State().Rule == nil || time.Now().Before(pool.State().PauseEnd(leaver)) {
 			continue
 		}
 		name := pool.State().Operators[leaver].Name

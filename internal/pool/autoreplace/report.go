@@ -95,7 +95,7 @@ func assess(state *poolstate.State, said map[cluster.OperatorID]keyapi.Suspects,
 			suspect := counts.Suspect
 			suspect.Cheat = 2*counts.caught > counts.all
 			suspect.Name = state.Operators[id].Name
-			suspect.ReadyIn = max(0, rule.ReadyFor(id).Sub(now))
+			suspect.ReadyIn = max(0, state.PauseEnd(id).Sub(now))
 			report.Suspects = append(report.Suspects, suspect)
 		}
 	}

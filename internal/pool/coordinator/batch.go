@@ -153,7 +153,7 @@ func (p *Pool) PlanOnce(
 	}
 	within, options, _ := p.WithinDelegation(0, asked) // the guardian can order what the delegation does not allow
 	if len(named) > 0 {
-		within = p
+		within, options.Committee = p, named
 	}
 	committees, err := within.ChooseCommittees(ctx, sizes, named)
 	if err == nil {

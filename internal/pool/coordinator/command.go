@@ -45,6 +45,8 @@ type command struct {
 	mandates []*sender.Record  // those that must become final for the command to succeed
 	enacted  []mandate.Mandate // the last that it has tried to send
 
+	seating seatNotes
+
 	izarCertificates map[tbls.PublicKey]*izarkey.Certificate // nil unless the command moves validators
 
 	deposits map[*keyjob.Job]*deposits.Signed // those that are yet to be written; see signDeposits
@@ -239,6 +241,7 @@ func (c *command) planner() planner.Pool {
 		Log: state, Operators: c.roster(), Keys: c.keys, Funded: c.funded, IzarKeys: c.izarCertificates,
 		Planned:  filter(c.planned, func(key mandate.NewKey) bool { return state.Validator(key.ValidatorID) == nil }),
 		Excluded: slices.Concat(c.options.LeftOut, c.links.CutOff()),
+		Failing:  slices.Collect(maps.Keys(c.silent)),
 	}
 	for id, record := range state.Operators {
 		if c.folder.IsCheat(record.Identity) {
@@ -256,37 +259,6 @@ func (p *Pool) view() planner.Pool {
 		c.funded = p.last.funded
 	}
 	return c.planner()
-}
-
-// checkLinks has the members of some committees call each other, and reports whether one more turns out to be cut off.
-func (c *command) checkLinks(committees [][]cluster.OperatorID) (found bool) {
-	if len(committees) > 0 {
-		c.Progress("checking the links between the members", 0, len(committees))
-		c.ask(func(conns *calls.Conns) { found = c.links.Check(conns, committees) })
-	}
-	return found
-}
-
-// linked plans again for as long as the plan gives a new seat to an operator that turns out to be cut off.
-// A member keeps its seat, since only the guardian may decide to replace it.
-func (c *command) linked(plan func() ([]mandate.Order, error)) ([]mandate.Order, error) {
-	for {
-		orders, err := plan()
-		if cutOff := c.links.Err(c.roster()); err != nil && cutOff != nil {
-			return nil, fmt.Errorf("%w; %w", cutOff, err)
-		}
-		var committees [][]cluster.OperatorID
-		for _, order := range orders {
-			for _, move := range order.Moves() {
-				if len(planner.Newcomers(c.State().Validator(move.ValidatorID), move.Members)) > 0 {
-					committees = append(committees, move.Members)
-				}
-			}
-		}
-		if err != nil || !c.checkLinks(committees) {
-			return orders, err
-		}
-	}
 }
 
 func keysOf(validators []*validator) (keys []tbls.PublicKey) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -22,17 +21,30 @@ import (
 )
 
 // ChooseCommittees chooses a committee for each of the sizes, and changes nothing. It leaves out each operator that turns
-// out to be cut off. If members are named, each committee has exactly those, or ChooseCommittees fails.
+// out to be outdated or cut off, and a silent one unless it is needed: a plan costs nothing, and can wait for that operator.
+// If members are named, each committee has exactly those, or ChooseCommittees fails.
 func (p *Pool) ChooseCommittees(ctx context.Context, sizes []int, named []cluster.OperatorID) (committees [][]cluster.OperatorID, _ error) {
 	c := p.newCommand(ctx)
 	_, err := c.linked(func() (_ []mandate.Order, err error) {
-		committees, err = c.planner().Choose(sizes, named)
+		committees, err = c.chooseCommittees(sizes, named)
 		var order mandate.Order
 		for _, members := range committees {
 			order.Reshare = append(order.Reshare, mandate.Move{Members: members})
 		}
 		return []mandate.Order{order}, err
 	})
+	return committees, err
+}
+
+func (c *command) chooseCommittees(sizes []int, named []cluster.OperatorID) ([][]cluster.OperatorID, error) {
+	pool := c.planner()
+	pool.Unread = c.options.delegated
+	committees, err := pool.Choose(sizes, named)
+	if err != nil && len(pool.Failing) > 0 {
+		pool.Failing = filter(pool.Failing, c.isOutdated)
+		committees, err = pool.Choose(sizes, named)
+		c.seating.needed = slices.Concat(committees...)
+	}
 	return committees, err
 }
 
@@ -65,7 +77,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 	if err := p.noteCustomer(options.Customer, validatorIDs); err != nil {
 		return err
 	}
-	return p.folder.SavePlan(order)
+	return p.folder.SavePlan(order, len(options.Committee) > 0)
 }
 
 // EarlierDeposits returns the path of the latest file of deposits from before the last command, or "".
@@ -111,47 +123,65 @@ func (c *command) carryOut(plan mandate.Create) (*report.Outcome, error) {
 	return outcome, errors.Join(err, c.checkPlanIsOurs(stored), c.dropPlanIfMade(stored))
 }
 
-// orderPlan has the guardian mandate what the log lacks of a plan.
+// orderPlan has the guardian mandate what the log lacks of a plan. If the guardian signs, the keys that have their mandates
+// and no shares also get others in the place of members that no longer fit. The log lets no delegated key do that.
 func (c *command) orderPlan(terms mandate.Create) error {
+	named, err := c.folder.IsPlanNamed()
+	if err != nil {
+		return err
+	}
 	var committees [][]cluster.OperatorID
 	for _, key := range c.planner().Planned {
 		committees = append(committees, key.Members)
 	}
-	if c.checkLinks(committees) {
+	if c.checkLinks(committees); len(c.links.CutOff()) > 0 {
 		return fmt.Errorf("nothing was changed: %w, or plan anew after `splitkey pool discard`", c.links.Err(c.roster()))
 	}
-	plan := func() ([]mandate.Order, error) {
-		order, err := c.planner().Excluding(c.unlisted(committees)...).Create(terms)
-		if err != nil { // the guardian may seat whom the delegated key may not
-			order, err = c.planner().Create(terms)
+	var mandated [][]cluster.OperatorID
+	for _, v := range c.undealt() {
+		mandated = append(mandated, v.Open.Members)
+	}
+	c.callMembers(mandated)
+	return c.orderSeats(func() ([]mandate.Order, error) {
+		pool := c.planner()
+		if d := c.usableDelegation(); d != nil {
+			pool = pool.Only(slices.Concat(d.Operators, slices.Concat(committees...)))
+			pool.Unread = true
 		}
-		return c.withBars(order), err
-	}
-	if err := c.order(plan); err != nil || len(c.planner().Planned) == 0 {
-		return err
-	}
-	return c.order(plan) // a bar has withdrawn some of the plan's keys
+		order, err := pool.Create(terms, named)
+		if err != nil { // the guardian may seat whom the delegated key may not
+			order, err = c.planner().Create(terms, named)
+		}
+		orders := c.withBars(order)
+		if err == nil && (c.HasQuorum() || c.ForGuardian) {
+			pool.Planned = order.Create.Keys
+			orders = append(orders, pool.Reorder(c.undealt(), named)...)
+		}
+		return orders, err
+	})
 }
 
-// unlisted returns the operators that are in none of some committees, and that the key which will sign may not seat.
-func (c *command) unlisted(committees [][]cluster.OperatorID) []cluster.OperatorID {
-	d := c.usableDelegation()
-	if d == nil {
-		return nil
+// undealt returns the keys of the plan that are ordered by this folder or by the guardian, and have no shares.
+func (c *command) undealt() (open []*validator) {
+	for _, key := range c.planned {
+		if v := c.State().Validator(key.ValidatorID); c.mayMake(v) {
+			open = append(open, v)
+		}
 	}
-	others := maps.Clone(c.State().Operators)
-	for _, id := range slices.Concat(d.Operators, slices.Concat(committees...)) {
-		delete(others, id)
-	}
-	return slices.Collect(maps.Keys(others))
+	return open
 }
 
-// withBars adds to an order those that bar the proved cheats, if the guardian is at hand.
+func (c *command) mayMake(v *validator) bool {
+	return v != nil && v.Open != nil && v.Open.Kind == poolstate.Create && c.mayFund(v)
+}
+
+// withBars adds to an order the one that bars the proved cheats, if the guardian is at hand. Others' moves stay as they are.
 func (c *command) withBars(order mandate.Order) []mandate.Order {
 	if !c.HasQuorum() {
 		return []mandate.Order{order}
 	}
-	return append([]mandate.Order{order}, c.planner().Bars()...)
+	pool := c.planner()
+	return []mandate.Order{order, pool.BarsAlone(pool.Barred()...)}
 }
 
 // create makes each new key that the log has open, and takes up some that are made, and lack their deposits.
@@ -167,8 +197,11 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 	for _, v := range made {
 		jobs = append(jobs, keyjob.Finish(c.keys[v.ValidatorID]))
 	}
-	for _, v := range c.State().InOrder() {
-		if v.Open != nil && v.Open.Kind == poolstate.Create && c.mayFund(v) {
+	gate := c.planner().Gate()
+	for _, v := range filter(c.State().InOrder(), c.mayMake) {
+		if misfit := gate.Fits(v, v.Open.Members); misfit != nil {
+			jobs = append(jobs, keyjob.Refused(v.ValidatorID, misfit))
+		} else {
 			jobs = append(jobs, keyjob.Create(v))
 		}
 	}

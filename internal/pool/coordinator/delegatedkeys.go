@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -137,6 +136,7 @@ func (p *Pool) WithinDelegation(count int, options planner.ValidatorOptions) (*P
 		return p, fitted, err
 	}
 	within := p.options
+	within.delegated = true
 	for id := range p.State().Operators {
 		if !slices.Contains(d.Operators, id) {
 			within.LeftOut = append(slices.Clip(within.LeftOut), id)
@@ -221,9 +221,9 @@ func (c *command) planRequest(r Request) ([]mandate.Order, error) {
 	}
 	least := max(int(c.OwnDelegation().LeastSize), 4)
 	size := cmp.Or(r.Size, (least+1)/3*3+1) // the next 3f+1
-	c.rollCall()                            // a DKG needs every member, and nobody is here to choose others
 	return c.linked(func() ([]mandate.Order, error) {
-		pool := c.planner().Excluding(within.options.LeftOut...).Excluding(slices.Collect(maps.Keys(c.silent))...)
+		pool := c.planner().Excluding(within.options.LeftOut...)
+		pool.Unread = true
 		committees, err := pool.Choose(slices.Repeat([]int{size}, len(ids)), nil)
 		if err != nil {
 			return nil, fmt.Errorf("%w (the delegation leaves out %d operators, and %d do not answer)", err, len(within.options.LeftOut), len(c.silent))

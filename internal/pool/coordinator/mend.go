@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -97,13 +96,13 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...
 		return nil, poolstate.ErrNoRule
 	}
 	seats := filter(c.planner().Validators(), func(v *validator) bool { return v.CheckReplaceable(leaver) == nil })
-	c.ask(func(conns *calls.Conns) { conns.RollCall(p.State().Rule.Spares) })
+	c.callMembers([][]cluster.OperatorID{p.State().Rule.Spares}) // an open move may have a silent one
 	if err := c.survey(seats); err != nil {
 		return nil, err
 	}
 	c.readIzarKeys()
 	m := &replacement{command: c, runner: c.newRunner(), leaver: leaver}
-	m.excluded = slices.Concat(suspects, slices.Collect(maps.Keys(c.silent)))
+	m.excluded = suspects
 	validatorIDs := validatorIDsOf(seats)
 	for tries := 0; tries < poolstate.ReplacementsAtOnce && len(validatorIDs) > 0 && err == nil; tries++ {
 		validatorIDs, err = m.try(validatorIDs)
@@ -116,7 +115,7 @@ type replacement struct {
 	*command
 	runner   *keyjob.Runner
 	leaver   cluster.OperatorID
-	excluded []cluster.OperatorID // the spares that are suspects, are silent, or have failed us as newcomers
+	excluded []cluster.OperatorID // the spares that are suspects, or have failed us as newcomers
 }
 
 func (m *replacement) spares() planner.Pool {

@@ -56,11 +56,15 @@ type process struct {
 	running sync.WaitGroup
 }
 
-func (w *world) newNode(m id, capacity int) *node {
+func (w *world) newNode(m id, capacity int, provider string) *node {
 	_, identity, _ := ed25519.GenerateKey(nil)
 	n := &node{w: w, disk: memdisk.New(), identity: identity, folder: w.path(fmt.Sprint("operator-", m))}
+	var labels map[string]string
+	if provider != "" {
+		labels = map[string]string{"provider": provider}
+	}
 	n.record = must(manifest.OperatorRecord{
-		ID: m, Name: fmt.Sprint("op", m), Network: network, ConfirmedSpec: w.spec, Address: "host:1", Capacity: capacity,
+		ID: m, Name: fmt.Sprint("op", m), Network: network, ConfirmedSpec: w.spec, Address: "host:1", Capacity: capacity, Labels: labels,
 	}.Sign(identity))
 	must(sharedb.Create(n.disk, password, vault.Light, sharedb.NewContents(identity, n.record)))
 	return n

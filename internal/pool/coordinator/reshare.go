@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/keyjob"
-	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/survey"
@@ -42,14 +40,11 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	if err != nil {
 		return nil, err
 	}
-	m.excluded = filter(slices.Collect(maps.Keys(c.State().Operators)), func(id cluster.OperatorID) bool {
-		return id == leaver || len(with) > 0 && !slices.Contains(with, id)
-	})
 	known := map[manifest.Digest]bool{}
 	for _, v := range scope {
 		known[v.ValidatorID] = true
 	}
-	outcome, err := m.move(planner.Replace(leaver).EvenIfLogged(m.keys))
+	outcome, err := m.move(planner.Replace(leaver, with...).EvenIfLogged(m.keys))
 	for v := range c.State().Seats(leaver) {
 		if !known[v.ValidatorID] {
 			outcome.Add(errors.New("the auto-replacer, or another copy of the pool, has given the leaver a seat meanwhile"), nil, nil)
@@ -91,15 +86,7 @@ func (p *Pool) RefreshUpTo(ctx context.Context, keys []tbls.PublicKey, records u
 	if err != nil {
 		return nil, err
 	}
-	request := planner.Refresh(m.keys, p.State().EpochAt(time.Now()))
-	choose := request.Choose
-	request.Choose = func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
-		if v.Newest() != nil && v.Newest().Record > records {
-			return nil, nil
-		}
-		return choose(v, candidates)
-	}
-	return m.move(request)
+	return m.move(planner.Refresh(m.keys, p.State().EpochAt(time.Now()), records))
 }
 
 // PreviewRebalance says what Rebalance would do, and changes nothing. Rebalance draws its own choice among equals.
@@ -115,7 +102,7 @@ func (p *Pool) PreviewRebalance(ctx context.Context) (planner.Rebalancing, error
 
 func (c *command) rebalancing() planner.Rebalancing {
 	c.rollCall()
-	return c.planner().Excluding(slices.Collect(maps.Keys(c.silent))...).Rebalance()
+	return c.planner().Rebalance()
 }
 
 // Rebalance reshares the validators that placement.Rebalance gives other members. It also returns how many validators
@@ -211,9 +198,8 @@ func (c *command) confirmSoonUnlessMoving() error {
 type mover struct {
 	*command
 	runner    *keyjob.Runner
-	scope     []manifest.Digest    // the validators for which it may draft a mandate
-	excluded  []cluster.OperatorID // those that may be no newcomers
-	finishing []*keyjob.Job        // for the switches that the log had before
+	scope     []manifest.Digest // the validators for which it may draft a mandate
+	finishing []*keyjob.Job     // for the switches that the log had before
 	tried     map[manifest.Digest]poolstate.OpenMove
 	noted     map[manifest.Digest]uint32 // how many generations each validator had at its survey
 }
@@ -289,9 +275,7 @@ func (m *mover) resume() (*report.Outcome, error) {
 	if err != nil {
 		return m.conclude(m.runner, err)
 	}
-	request := planner.Resume(m.keys)
-	request.Named = m.options.signsNothing
-	return m.move(request)
+	return m.move(planner.Resume(m.keys))
 }
 
 // move sends all the switches that it can, and then waits for them together. A validator whose last change was under way
@@ -335,12 +319,11 @@ func (m *mover) send(request planner.Request) (deferred []manifest.Digest, _ err
 			failed[validatorID] = m.runner.Last(validatorID).Err != nil
 		}
 		var refusals []planner.Refusal
-		err := m.order(func() ([]mandate.Order, error) {
-			return m.linked(func() (orders []mandate.Order, err error) {
-				pool := m.planner().Excluding(m.excluded...).Excluding(m.runner.AtFault()...)
-				orders, refusals, err = pool.Moves(request, scope, failed)
-				return orders, err
-			})
+		err := m.orderSeats(func() (orders []mandate.Order, err error) {
+			pool := m.planner()
+			pool.Failing = append(pool.Failing, m.runner.AtFault()...)
+			orders, refusals, err = pool.Moves(request, scope, m.seating.chosen)
+			return orders, err
 		})
 		for _, refusal := range refusals {
 			if errors.Is(refusal.Reason, planner.ErrUnderWay) {
@@ -389,7 +372,7 @@ func (m *mover) asAsked(request planner.Request, scope []manifest.Digest, refusa
 
 // untriedMoves returns a job for each open resharing that this command has not tried to deal.
 func (m *mover) untriedMoves(scope []manifest.Digest) (jobs []*keyjob.Job) {
-	pool := m.planner()
+	pool, gate := m.planner(), m.planner().Gate()
 	for _, v := range m.current(scope) {
 		if !survey.HasMandate(v) || v.Open.Kind != poolstate.Reshare {
 			continue
@@ -397,11 +380,14 @@ func (m *mover) untriedMoves(scope []manifest.Digest) (jobs []*keyjob.Job) {
 		if tried, found := m.tried[v.ValidatorID]; found && tried.Generation == v.Open.Generation && slices.Equal(tried.Members, v.Open.Members) {
 			continue
 		}
-		if refusal := pool.Admit(v); refusal != nil {
+		if refusal := cmp.Or(pool.Admit(v), gate.Fits(v, v.Open.Members)); refusal != nil {
 			m.runner.Add(keyjob.Refused(v.ValidatorID, refusal))
 			continue
 		}
 		m.tried[v.ValidatorID] = *v.Open
+		if !m.options.signsNothing { // else the guardian has just read it
+			m.seating.noteDealt(v)
+		}
 		jobs = append(jobs, keyjob.Reshare(v, m.keys[v.ValidatorID]))
 	}
 	return jobs

@@ -72,7 +72,11 @@ func (p *Pool) CorrectLabels(ctx context.Context, id cluster.OperatorID, labels 
 
 // Bar lets operators keep their seats, and gain none. Open moves that would seat them get other members, where any fit.
 func (p *Pool) Bar(ctx context.Context, ids []cluster.OperatorID) error {
-	return p.change(ctx, func(c *command) ([]mandate.Order, error) { return c.planner().Bars(ids...), nil })
+	c, err := p.begin(ctx)
+	if err != nil {
+		return err
+	}
+	return c.notingSeats(c.orderForGood, func() ([]mandate.Order, error) { return c.planner().Bars(ids...), nil })
 }
 
 // LiftBar lets operators gain seats again. It sets aside the evidence that this folder has against them.

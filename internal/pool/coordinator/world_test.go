@@ -76,7 +76,8 @@ func must[T any](v T, err error) T {
 // shape says how many operators a world has. Its pool begins with all but the strangers, which have the highest ids.
 type shape struct {
 	operators, strangers int
-	capacity             int // 10 by default
+	capacity             int           // 10 by default
+	providers            map[id]string // the labels with which the pool admits some operators
 	undeployed           bool
 	stateDepth           uint64 // how many blocks' state an execution node keeps; the ledger's default if zero
 }
@@ -105,7 +106,7 @@ func (s shape) runAlone(t *testing.T, test func(*world)) {
 		w.ledger = ledger.New(ledger.Config{Undeployed: s.undeployed, StateDepth: s.stateDepth})
 		w.ledger.Begin(w.spec, ledger.Steady(w.spec))
 		for m := id(1); int(m) <= s.operators+s.strangers; m++ {
-			w.nodes[m] = w.newNode(m, cmp.Or(s.capacity, 10))
+			w.nodes[m] = w.newNode(m, cmp.Or(s.capacity, 10), s.providers[m])
 		}
 		definition := w.initPool("pool", "guardian", w.everyone()[:s.operators])
 		for _, n := range w.nodes {

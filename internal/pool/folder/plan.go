@@ -21,6 +21,7 @@ type plan struct {
 	// Signature is the hot key's. The guardian may sign a plan unseen, so whoever can write to the store must not
 	// choose it.
 	Signature manifest.Signature `codec:"2,signature,unsigned"`
+	Named     bool               `codec:"100,named"` // a person has named the members
 	Unknown   codec.Unknown
 	Original  codec.Original
 }
@@ -51,6 +52,12 @@ func (f *Folder) Plan() (mandate.Create, error) {
 	return stored.Order, nil
 }
 
+// IsPlanNamed reports whether a person has named the members of the stored plan.
+func (f *Folder) IsPlanNamed() (bool, error) {
+	stored, _, err := f.storedPlan()
+	return stored != nil && stored.Named, err
+}
+
 // storedPlan returns the plan in either format, or nil, and the digest that its signature covers.
 func (f *Folder) storedPlan() (*plan, manifest.Digest, error) {
 	stored, err := store.Document(f.Store, planFormat)
@@ -69,7 +76,7 @@ func (f *Folder) storedPlan() (*plan, manifest.Digest, error) {
 }
 
 // SavePlan replaces the stored plan, and notes that its keys were planned here. The folder must have a hot key.
-func (f *Folder) SavePlan(order mandate.Create) error {
+func (f *Folder) SavePlan(order mandate.Create, named bool) error {
 	notes, err := f.Notes()
 	if err != nil {
 		return err
@@ -77,7 +84,7 @@ func (f *Folder) SavePlan(order mandate.Create) error {
 	for _, key := range order.Keys {
 		notes.plans[key.ValidatorID] = true
 	}
-	signed := plan{Order: order}
+	signed := plan{Order: order, Named: named}
 	signed.Signature = manifest.Sign(f.hotKey, manifest.SignedDigest(planFormat, signed))
 	if err := notes.save(); err != nil {
 		return err

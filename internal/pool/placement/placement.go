@@ -24,6 +24,7 @@ type Operator struct {
 	Seats    int                `json:"seats"`  // taken already
 	Labels   map[string]string  `json:"labels"` // the hard ones
 	Soft     map[string]string  `json:"soft"`   // the other labels
+	Failing  bool               `json:"-"`      // it is the first to lose its seat when a committee shrinks
 
 	// While ChooseCommittees runs: how many seats it has given this operator, and how many are its part of the request.
 	gained, quota int
@@ -151,14 +152,20 @@ func Refit(
 		return append(first, rest...)
 	}
 	candidates := preferredFirst(joining)
+	var members []int
 	if len(staying) > size {
 		staying, candidates = nil, append(preferredFirst(staying), candidates...)
+		sound := slices.DeleteFunc(slices.Clone(candidates), func(o int) bool { return ops[o].Failing })
+		members = r.completeThinly(nil, size, sound, rng)
+		candidates = append(sound, slices.DeleteFunc(candidates, func(o int) bool { return !ops[o].Failing })...)
 	}
 	if lacking := size - len(staying) - len(candidates); lacking > 0 {
 		return nil, fmt.Errorf("a committee of %d lacks %d of its members, "+
 			"since no other operator that may join has a free seat: add operators or capacity", size, lacking)
 	}
-	members := r.completeThinly(staying, size, candidates, rng)
+	if members == nil {
+		members = r.completeThinly(staying, size, candidates, rng)
+	}
 	if members == nil {
 		kept := slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return !slices.Contains(keep, o.ID) })
 		return nil, fmt.Errorf("starting from %v, %w", kept, errNoCommittee(size))

@@ -120,7 +120,7 @@ func Take(ops []Operator, present, members []cluster.OperatorID) error {
 		case slices.Contains(seated, o):
 			return fmt.Errorf("%v is named twice", ops[o])
 		case ops[o].freeSeats() == 0 && !slices.Contains(present, id):
-			return fmt.Errorf("%v can take no new seat: it is full, barred, retired, left out or cut off", ops[o])
+			return errNoSeat(ops[o])
 		}
 		seated = append(seated, o)
 	}

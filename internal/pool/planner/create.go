@@ -13,7 +13,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
-	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -25,7 +24,7 @@ type ValidatorOptions struct {
 	manifest.OwnPolicy
 	Batch     string // a name from which the validators' ids follow; see BatchID
 	Customer  string
-	Committee []cluster.OperatorID // for an import: the members, if the staker names them
+	Committee []cluster.OperatorID // the members, if the staker names them
 }
 
 // ErrPlanWaits refuses a second plan.
@@ -76,25 +75,43 @@ func (p Pool) Terms(options ValidatorOptions) (order mandate.Create, err error) 
 	return order, err
 }
 
-// Create returns the order for the planned keys, on a plan's terms. An operator that was retired or barred since the plan
-// loses its seats in it.
-func (p Pool) Create(terms mandate.Create) (_ mandate.Order, err error) {
-	var candidates []placement.Operator
-	terms.Keys = slices.Clone(p.Planned)
-	for i, key := range terms.Keys {
-		unfit := slices.DeleteFunc(slices.Clone(key.Members), p.MayGainSeat)
-		if len(unfit) == 0 {
-			continue
-		}
-		if candidates == nil {
-			candidates = p.Candidates()
-		}
-		if terms.Keys[i].Members, err = refit(candidates, without(key.Members, unfit...), len(key.Members)); err != nil {
-			return mandate.Order{}, fmt.Errorf("the plan has an operator that has left, or is barred: %w; "+
-				"or give it up with `splitkey pool discard`", err)
+// Create returns the order for the planned keys, on a plan's terms. A member that no longer fits makes way for another.
+// One that is only failing gets its chance. named says that a person has named the members.
+func (p Pool) Create(terms mandate.Create, named bool) (mandate.Order, error) {
+	candidates, byRules := p.Candidates(), p.asIfAllAnswer().Candidates()
+	p.Planned = slices.Clone(p.Planned)
+	for i, key := range p.Planned {
+		going := p.mayLeavePlan(unfit(byRules, nil, key.Members), named)
+		if members := exchange(candidates, nil, key.Members, going); members != nil {
+			p.Planned[i].Members = members
 		}
 	}
+	gate := p.Gate()
+	for _, key := range p.Planned {
+		if err := gate.Fits(nil, key.Members); err != nil {
+			return mandate.Order{}, fmt.Errorf("the plan has a member that no longer fits, and that nobody may replace: %w", err)
+		}
+	}
+	terms.Keys = p.Planned
 	return mandate.Order{Create: &terms}, nil
+}
+
+// Reorder is Create for the keys of a plan that have their mandates already, and no shares. A failing member makes way too.
+func (p Pool) Reorder(open []*validator, named bool) (orders []mandate.Order) {
+	candidates := p.Candidates()
+	for _, v := range open {
+		going := p.mayLeavePlan(unfit(candidates, v, v.Open.Members), named)
+		if members := exchange(candidates, v, v.Open.Members, going); members != nil {
+			orders = p.reordered(orders, v, members)
+		}
+	}
+	return orders
+}
+
+// mayLeavePlan returns those of some members that may be exchanged. One that a person has named may only if the guardian
+// has retired or barred it.
+func (p Pool) mayLeavePlan(ids []cluster.OperatorID, named bool) []cluster.OperatorID {
+	return slices.DeleteFunc(ids, func(id cluster.OperatorID) bool { return named && p.Log.Admitted(id) && !p.isBarred(id) })
 }
 
 // MayGiveUp reports whether a new key cannot be finished now, and shows no sign of a deposit. The caller must know of none

@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -73,9 +74,14 @@ type Importing struct {
 }
 
 // Imports returns the order for the keys that the log lacks, and for those that need a second import.
-// A key that the log has already goes to the members that the log names, whichever copy of the pool has chosen them.
+// A first import that is open goes to the members that the log names, as far as those fit this command. A second import
+// moves no seat by itself, whatever committee is named: its history must reach the members that may sign.
 // leftOut are the members that the owner says are dead.
 func (p Pool) Imports(keys []Importing, size int, options ValidatorOptions, leftOut []cluster.OperatorID) (mandate.Order, error) {
+	if len(options.Committee) > 0 {
+		p = p.asIfAllAnswer()
+	}
+	candidates, gate := p.Candidates(), p.Gate()
 	var first, second []mandate.Move
 	for _, key := range keys {
 		validatorID := manifest.ImportID(key.Key)
@@ -86,12 +92,29 @@ func (p Pool) Imports(keys []Importing, size int, options ValidatorOptions, left
 			return mandate.Order{}, fmt.Errorf("validator %v: %w", key.Key, poolstate.ErrHalted)
 		case v.HasLeft() || v.Stopping():
 			return mandate.Order{}, fmt.Errorf("validator %v has left this pool, or is being stopped, and cannot be imported again", key.Key)
+		case v.Newest() == nil && CheckAsked(v, size, options.Committee) != nil:
+			placement.Release(candidates, v.Open.Members)
+			first = append(first, v.MoveTo(nil))
+		case v.Newest() == nil:
+			if len(options.Committee) > 0 {
+				continue
+			}
+			if members := exchange(candidates, v, v.Open.Members, unfit(candidates, v, v.Open.Members)); members != nil {
+				second = append(second, v.MoveTo(members))
+			}
 		case v.Open != nil && v.Open.Kind == poolstate.Import:
+			if gate.Fits(v, v.Open.Members) != nil {
+				second = append(second, v.MoveTo(v.Members()))
+			}
 		case !v.History().Covers(key.Asked) || p.needsNewImport(v, leftOut):
-			second = append(second, v.MoveTo(survey.Intended(v)))
+			members := survey.Intended(v)
+			if gate.Fits(v, members) != nil {
+				members = v.Members()
+			}
+			second = append(second, v.MoveTo(members))
 		}
 	}
-	committees, err := p.Choose(slices.Repeat([]int{size}, len(first)), options.Committee)
+	committees, err := choose(candidates, slices.Repeat([]int{size}, len(first)), options.Committee)
 	if err != nil {
 		return mandate.Order{}, err
 	}
@@ -99,6 +122,15 @@ func (p Pool) Imports(keys []Importing, size int, options ValidatorOptions, left
 		first[i].Members = committees[i]
 	}
 	return mandate.Order{Import: &mandate.Import{Own: options.OwnPolicy, Moves: append(first, second...)}}, nil
+}
+
+// CheckAsked fails with report.ErrConflict if a key's first import is open for other members than those named, or, with
+// none named, for another size.
+func CheckAsked(v *validator, size int, named []cluster.OperatorID) error {
+	if v.Newest() != nil || len(named) == 0 && len(v.Open.Members) == size || slices.Equal(v.Open.Members, slices.Sorted(slices.Values(named))) {
+		return nil
+	}
+	return conflict(errors.New("another copy of the pool has ordered its import to other members"))
 }
 
 // needsNewImport reports whether a key cannot sign without one: a member has seen it run elsewhere and too few others

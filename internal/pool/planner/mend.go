@@ -2,7 +2,6 @@ package planner
 
 import (
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -14,11 +13,12 @@ var errNoSpare = errors.New("no spare that answers, and is no suspect, has a fre
 
 // ForSpares returns the pool in which only the auto-replace policy's spares may gain a leaver's seats.
 func (p Pool) ForSpares(leaver cluster.OperatorID) Pool {
-	others := slices.Collect(maps.Keys(p.Operators))
+	var spares []cluster.OperatorID
 	if rule := p.Log.Rule; rule != nil {
-		others = without(others, rule.Spares...)
+		spares = rule.Spares
 	}
-	return p.Excluding(append(others, leaver)...)
+	p.Unread = true
+	return p.Only(spares).Excluding(leaver)
 }
 
 // HasGoodReplacement reports whether the rule has a move open that gives a leaver's seat to a spare that may still join.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -15,103 +14,18 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
-// Choice returns the members that a request wants for a validator, or nil if the log has what it asks for.
-// It takes room from the candidates.
-type Choice func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error)
-
-// Request is a command that reshares validators.
-type Request struct {
-	Choose Choice
-	// Leaver is retired, and taken out of the keys that are not dealt yet. It may be zero.
-	Leaver cluster.OperatorID
-	// Named says that a person has named the members, so that none is exchanged for another.
-	Named bool
-}
-
-// Replace gives a leaver's seats to others.
-func Replace(leaver cluster.OperatorID) Request {
-	return Request{Leaver: leaver, Choose: func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
-		members := survey.Intended(v)
-		if !slices.Contains(members, leaver) {
-			return nil, nil
-		}
-		return refit(candidates, without(members, leaver), len(members))
-	}}
-}
-
-// Resize gives validators committees of a size, with as many of their members as fit.
-func Resize(size int) Request {
-	return Request{Choose: func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
-		if len(survey.Intended(v)) == size {
-			return nil, nil
-		}
-		return refit(candidates, v.Members(), size)
-	}}
-}
-
-// MoveTo gives validators exactly these members.
-func MoveTo(members []cluster.OperatorID) Request {
-	members = slices.Sorted(slices.Values(members))
-	return Request{Named: true, Choose: func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
-		if slices.Equal(survey.Intended(v), members) {
-			return nil, nil
-		}
-		if err := placement.Take(candidates, v.Members(), members); err != nil {
-			return nil, err
-		}
-		return members, nil
-	}}
-}
-
-// Refresh gives the same members new shares. It passes over a validator that has got a generation since the survey,
-// and one whose last resharing is yet to take effect and gave every member a share. So the command can be run again.
-func Refresh(surveyed survey.Snapshot, present duty.Epoch) Request {
-	return Request{Choose: func(v *validator, _ []placement.Operator) ([]cluster.OperatorID, error) {
-		k := surveyed[v.ValidatorID]
-		if !v.Stopping() && survey.HasMandate(v) || k.NextGeneration() != v.NextGeneration() {
-			return nil, nil
-		}
-		c := k.Certificate(k.Last())
-		holders, _ := k.Holders(k.Last())
-		isAhead := k.Newest().Kind == poolstate.Reshare && (c == nil || c.LowWatermark.Target > present)
-		if isAhead && holders == len(v.Members()) && !v.Stopping() {
-			return nil, nil
-		}
-		return v.Members(), nil
-	}}
-}
-
-// Resume asks for nothing but new shares where the newest are lost.
-func Resume(surveyed survey.Snapshot) Request {
-	return Request{Choose: func(v *validator, _ []placement.Operator) ([]cluster.OperatorID, error) {
-		k := surveyed[v.ValidatorID]
-		if v.Open == nil && k != nil && k.NextGeneration() == v.NextGeneration() && k.Last() > 0 && k.HasLost(k.Last()) {
-			return v.Members(), nil
-		}
-		return nil, nil
-	}}
-}
-
-// EvenIfLogged also asks for new shares where the log has the wanted members, but their shares were lost before the handover.
-// That switch never takes effect, so the former members still have the key.
-func (r Request) EvenIfLogged(surveyed survey.Snapshot) Request {
-	choose, dealAgain := r.Choose, Resume(surveyed).Choose
-	r.Choose = func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
-		members, err := choose(v, candidates)
-		if k := surveyed[v.ValidatorID]; members != nil || err != nil || k == nil || k.Certificate(k.Last()) != nil {
-			return members, err
-		}
-		return dealAgain(v, candidates)
-	}
-	return r
-}
-
 // Moves returns the orders that a request still needs for some validators, and why others cannot be moved.
-// failed has the validator ids whose open moves this command has tried in vain. Their excluded newcomers are exchanged,
+// chosen has the newcomers that this command has chosen, by validator id. Those that no longer fit are exchanged,
 // because a dead or Byzantine operator stays the least loaded, and every command would choose it again.
 func (p Pool) Moves(
-	request Request, scope []manifest.Digest, failed map[manifest.Digest]bool,
+	request Request, scope []manifest.Digest, chosen map[manifest.Digest][]cluster.OperatorID,
 ) (orders []mandate.Order, refusals []Refusal, _ error) {
+	if p = p.Excluding(request.Leaver); len(request.among) > 0 {
+		p = p.Only(request.among)
+	}
+	if request.named {
+		p = p.asIfAllAnswer()
+	}
 	candidates := p.Candidates()
 	var takenBack, moves []mandate.Move
 	var undealt []*validator
@@ -126,12 +40,12 @@ func (p Pool) Moves(
 			continue
 		}
 		members, err := p.withIzarKey(v, candidates, func() ([]cluster.OperatorID, error) {
-			return p.nextMembers(request, v, candidates, failed[validatorID])
+			return p.nextMembers(request, v, candidates, chosen[validatorID])
 		})
 		switch {
 		case err != nil:
 			refusals = append(refusals, Refusal{validatorID, err})
-			if p.Admit(v) == nil {
+			if p.Admit(v) == nil && !errors.Is(err, errOtherMove) {
 				unplaced = err
 			}
 		case members == nil || survey.HasMandate(v) && slices.Equal(v.Open.Members, members):
@@ -167,7 +81,9 @@ func (p Pool) Moves(
 	return append(orders, mandate.Order{Reshare: moves}), refusals, nil
 }
 
-func (p Pool) nextMembers(request Request, v *validator, candidates []placement.Operator, failed bool) ([]cluster.OperatorID, error) {
+func (p Pool) nextMembers(
+	request Request, v *validator, candidates []placement.Operator, chosen []cluster.OperatorID,
+) ([]cluster.OperatorID, error) {
 	if refusal := p.Admit(v); refusal != nil {
 		// The choice is tried on a copy, so that a refused validator takes no room.
 		isMet := func(v *validator) bool {
@@ -185,14 +101,23 @@ func (p Pool) nextMembers(request Request, v *validator, candidates []placement.
 		return nil, refusal
 	}
 	members, err := request.Choose(v, candidates)
-	if members != nil || err != nil || !failed || !survey.HasMandate(v) || request.Named {
+	if members != nil || err != nil || !survey.HasMandate(v) {
 		return members, err
 	}
-	unfit := slices.DeleteFunc(Newcomers(v, v.Open.Members), p.MayGainSeat)
-	if len(unfit) > 0 {
-		members, _ = refit(candidates, without(v.Open.Members, unfit...), len(v.Open.Members)) // else the job's own error stands
+	isOwn := request.owns != nil && request.owns(v)
+	if isOwn && len(v.Open.Members) < len(v.Members()) && slices.ContainsFunc(v.Open.Members, p.isFailing) {
+		if members, _ = refit(candidates, v.Members(), len(v.Open.Members)); !slices.ContainsFunc(members, p.isFailing) {
+			return members, nil
+		}
 	}
-	return members, nil
+	if request.named || !isOwn && len(chosen) == 0 {
+		return nil, nil
+	}
+	going := unfit(candidates, v, v.Open.Members)
+	if !isOwn && len(without(going, chosen...)) > 0 {
+		return nil, nil
+	}
+	return exchange(candidates, v, v.Open.Members, going), nil
 }
 
 // reordered adds to some orders one that gives a validator's open move other members.
@@ -237,7 +162,7 @@ func (p Pool) Bars(ids ...cluster.OperatorID) []mandate.Order {
 		if candidates == nil {
 			candidates = p.Excluding(barred...).Candidates()
 		}
-		if members, err := refit(candidates, staying, len(v.Open.Members)); err == nil {
+		if members, err := refill(candidates, v, v.Open.Members, staying); err == nil {
 			orders = p.reordered(orders, v, members)
 		}
 	}

@@ -34,8 +34,13 @@ type Pool struct {
 	Funded map[manifest.Digest]bool
 	// Cheats are those against which the folder has evidence. They count as barred before the log says so.
 	Cheats []cluster.OperatorID
-	// Excluded get no new seat from this command: they are left out, are cut off, or have failed it.
+	// Excluded get no new seat from this command: they are left out, or are cut off.
 	Excluded []cluster.OperatorID
+	// Failing are silent or outdated, or have failed this command. No choice gives them a new seat, but a person may.
+	Failing []cluster.OperatorID
+	// Unread is for committees that no guardian reads. The log holds those to the labels of the records that it has,
+	// which may be older than Operators. So they must fit both.
+	Unread bool
 	// IzarKeys has the leanXMSS keys that the folder knows of. The members refuse a bad move of any other.
 	IzarKeys map[tbls.PublicKey]*izarkey.Certificate
 }
@@ -93,7 +98,27 @@ func (p Pool) isBarred(id cluster.OperatorID) bool {
 
 // MayGainSeat reports whether this command may give an operator a seat that it does not have.
 func (p Pool) MayGainSeat(id cluster.OperatorID) bool {
-	return p.Log.Admitted(id) && !p.isBarred(id) && !slices.Contains(p.Excluded, id)
+	return p.whyNoSeat(id) == "" && !p.isFailing(id)
+}
+
+// whyNoSeat is empty for an operator that a person may name as a newcomer.
+func (p Pool) whyNoSeat(id cluster.OperatorID) string {
+	switch {
+	case !p.Log.Admitted(id):
+		return "retired"
+	case p.isBarred(id):
+		return "barred"
+	case slices.Contains(p.Excluded, id):
+		return "left out, or cut off"
+	}
+	return ""
+}
+
+func (p Pool) isFailing(id cluster.OperatorID) bool { return slices.Contains(p.Failing, id) }
+
+// Only returns the pool in which no other operators than these get a new seat.
+func (p Pool) Only(ids []cluster.OperatorID) Pool {
+	return p.Excluding(without(slices.Collect(maps.Keys(p.Operators)), ids...)...)
 }
 
 // Excluding returns the pool with further operators that get no new seat.
@@ -128,14 +153,28 @@ func (p Pool) CandidatesIn(committees [][]cluster.OperatorID) (operators []place
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.Operators)) {
 		record := p.Operators[id]
-		operator := placement.Operator{ID: id, Name: record.Name, Seats: seats[id]}
+		operator := placement.Operator{ID: id, Name: record.Name, Seats: seats[id], Failing: p.isFailing(id)}
 		operator.Labels, operator.Soft = p.Log.Placement.Labels(record)
+		if p.Unread {
+			operator.Labels = p.withLoggedLabels(id, operator.Labels)
+		}
 		if p.MayGainSeat(id) {
 			operator.Capacity = record.Capacity
 		}
 		operators = append(operators, operator)
 	}
 	return placement.Numbered(operators)
+}
+
+// withLoggedLabels adds the hard labels of the log's record, under keys of their own.
+func (p Pool) withLoggedLabels(id cluster.OperatorID, latest map[string]string) map[string]string {
+	both := map[string]string{}
+	maps.Copy(both, latest)
+	logged, _ := p.Log.Placement.Labels(p.Log.Operators[id])
+	for key, value := range logged {
+		both[key+" (as admitted, until `splitkey pool labels` corrects it)"] = value
+	}
+	return both
 }
 
 // Assess reports on some committees, as if they were all of the pool's.
@@ -146,7 +185,10 @@ func (p Pool) Assess(committees [][]cluster.OperatorID) placement.Assessment {
 // Choose returns a committee for each of the sizes. If members are named, each committee has exactly those, whatever
 // its size was to be, as far as the hard labels and the capacities allow.
 func (p Pool) Choose(sizes []int, named []cluster.OperatorID) ([][]cluster.OperatorID, error) {
-	operators := p.Candidates()
+	return choose(p.Candidates(), sizes, named)
+}
+
+func choose(operators []placement.Operator, sizes []int, named []cluster.OperatorID) ([][]cluster.OperatorID, error) {
 	if len(named) == 0 {
 		return placement.ChooseCommittees(operators, sizes, newRand())
 	}

@@ -4,6 +4,7 @@ package report
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,7 +38,12 @@ type Outcome struct {
 	InOtherPool map[tbls.PublicKey]bool // those keys of a stop that another pool has claimed, and may sign for
 	// LiveElsewhere has those keys of a stop that over f members have seen sign outside the pool, since their import.
 	LiveElsewhere []tbls.PublicKey
+
+	hasConflict bool
 }
+
+// ErrConflict says that an earlier order stands in a command's way, so that a repeat would fail too.
+var ErrConflict = errors.New("an earlier order is in the way: `splitkey pool discard` gives up all that is not dealt yet")
 
 // DepositFile is the new deposit data of one order.
 type DepositFile struct {
@@ -72,6 +78,7 @@ func (o *Outcome) Add(err error, faults []dkg.Fault, operators manifest.Roster) 
 		o.Done++
 	} else {
 		o.Failed = increment(o.Failed, err.Error())
+		o.hasConflict = o.hasConflict || errors.Is(err, ErrConflict)
 	}
 	counted := map[cluster.OperatorID]bool{}
 	for _, fault := range faults {
@@ -115,6 +122,9 @@ func (o *Outcome) Err() error {
 	}
 	if failed == 0 {
 		return nil
+	}
+	if o.hasConflict {
+		return fmt.Errorf("%d of %d validators are not done; %w", failed, failed+o.Done, ErrConflict)
 	}
 	return fmt.Errorf("%d of %d validators are not done; the same command tries them again", failed, failed+o.Done)
 }
