@@ -48,7 +48,7 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash EachPairOfSeating APol
 	AMemberWhoseNodeIsUpgradedLate OneRelayCannotKeep ASecondPoolCannotSwell \
 	ALiarThatRepeatsPackets DrawnOldDisks DrawnVerdicts OneHistoryOfEachKind EachReleasesFolders TheMigrationFinishes \
 	ACertificateThatTurnsUp AMigrationErasesNoShares AFormerGuardiansWordDoesNot ARestoredPoolDoesNotMigrate \
-	AMigratedPoolImportsNothing ADraftOfTheMigration AMigrationKeepsNoHotKey AHaltThatTheMembers AfterAMigration \
+	AMigratedPoolImportsNothing ADraftOfTheMigration AMigrationKeepsNoHotKey AHaltThatTheMembers AfterAMigration DrawnUpgrades \
 	AnAcceptedKeysFormerMembers ThreeFloodsFill ARestartAtEachStepCosts ABatchIsKeptOnly \
 	APagedVaultSurvivesAny ALiarInAnySeatStopsNoLeaf AMigrationFromAStaleFolder ALoneBidThatOnlySome FStallingLeadersLeave \
 	SlowChecksCostNoSum SplitHeadsLandWithFDead ThreeHeadsBesideDead ALineThatHasEndedWaits ALateHandoverOfLiars APoolThatHasMovedMany \
@@ -212,6 +212,10 @@ histories: ## the pool and the key managers in HISTORIES drawn histories of all 
 
 leaving-histories: ## as many of one kind: validators are stopped and freed
 	LEAVING=true OUT=runs/leaving-histories internal/lab/histories/sweep.sh 1 $(HISTORIES) $(PART)
+
+.PHONY: upgrade-histories
+upgrade-histories: ## whole operators in HISTORIES drawn upgrades from v0.2.0's folders: three CPU-seconds each
+	internal/lab/released/sweep.sh 1 $(HISTORIES)
 
 .PHONY: delegate-histories
 delegate-histories: ## as many of one kind: a thief of the hot key and a delegated key

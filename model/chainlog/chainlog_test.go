@@ -39,6 +39,7 @@ var (
 	forked     = seat{node: deadFork, restored: true}
 	busy       = seat{node: busyFork, restored: true}
 	goesBack   = seat{restored: true, oldImage: true}
+	staysOld   = seat{lingers: true}
 )
 
 // one has a liar, three members that are restored at will and have stale nodes, two writers and a thief.
@@ -96,6 +97,8 @@ func TestRules(t *testing.T) {
 	expect(t, "a liar, and all are restored on dead forks", one(withSeats(forked, forked, forked), merged), holds)
 	expect(t, "a liar, and one goes back to the old program", one(withSeats(goesBack, restorable, restorable), migrating, merged), holds)
 	expect(t, "no liar: one goes back, and one is both", one(withSeats(goesBack, both, restorable, restorable), migrating, merged), holds)
+	expect(t, "a liar, and one stays on the old program", one(withSeats(staysOld, restorable, restorable), merged), holds)
+	expect(t, "no liar, and two stay on it", one(withSeats(staysOld, staysOld, restorable, restorable), merged), holds)
 	expect(t, "no liar, and two go back", one(withSeats(goesBack, goesBack, restorable, restorable), migrating, merged), holds)
 }
 

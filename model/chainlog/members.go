@@ -25,6 +25,7 @@ type seat struct {
 	node     node
 	restored bool // it can start from any image of its disk
 	oldImage bool // also from one that has the program from before the migration
+	lingers  bool // it is no witness, begins with the old program although the lane is open, and is always cleared on that
 }
 
 // world is one key of one pool. The zero value of each switch is the rule.
@@ -138,7 +139,7 @@ func (w world) start() state {
 	s := state{now: quiet}
 	for i := range w.seats {
 		s.members[i].start = quiet - 1
-		s.members[i].old = w.migrates
+		s.members[i].old = w.migrates || w.seats[i].lingers
 	}
 	s.log.opened = !w.migrates
 	return w.settle(s)
@@ -245,7 +246,7 @@ func (w world) mayClear(s state, i, generation int) bool {
 		}
 	}
 	if m.old {
-		return witnesses >= w.quorum()
+		return w.seats[i].lingers || witnesses >= w.quorum()
 	}
 	return agree >= w.peers() && w.mayView(s, i, m, generation)
 }

@@ -136,6 +136,21 @@ var planted = map[string]string{
 	"closesByVote":   "migrate-needs-old-witnesses",
 	"waitsToOpen":    "view-waits-to-open",
 
+	"asksAfterTakeovers": "migrate-asks-after-takeovers",
+	"comparesHeights":    "migrate-compares-heights",
+	"forgetsOwnCopy":     "migrate-forgets-own-copy",
+	"believesAnyEntry":   "migrate-believes-any-entry",
+	"clearsIdle":         "old-view-passes-an-idle-key",
+	"noDeadEnd":          "migrate-shows-no-dead-end",
+	"signsDropped":       "unlogged-share-outlasts-the-opening",
+
+	"haltInMemory":   "halt-stays-out-of-the-vault",
+	"vouchesUnread":  "vouch-before-the-halts-are-read",
+	"passLasts":      "pass-outlasts-an-outage",
+	"haltsOutdated":  "migrate-halts-outdated",
+	"claimsAnyHalt":  "migrate-claims-any-halt",
+	"fewConfirmHalt": "migrate-few-confirm-a-halt",
+
 	"ownGuardianOnly": "lineage-unread",
 	"anyLineage":      "lineage-left-out",
 	"skipsTakeovers":  "lineage-skips-takeovers",
@@ -156,7 +171,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, lineages{}} {
+	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

@@ -102,6 +102,10 @@ func (o *poolOptions) applyOpening(cmd *cobra.Command, file *mandatefile.File, k
 
 func (p openPool) sayMigrated(ctx context.Context, owned []tbls.PublicKey) error {
 	cli.Say(p.cmd, "The pool is migrated. Have each operator destroy every disk image that holds the earlier release.")
+	if !p.HasDeadEnd(ctx) {
+		cli.Say(p.cmd, "NOTHING STOPS SUCH AN IMAGE yet. For that, run `splitkey pool migrate` with the hot key and the guardian "+
+			"that has migrated the pool, while two thirds of its witnesses run this release.")
+	}
 	if p.CheckHotKey() == nil {
 		cli.Say(p.cmd, "A migration replaces the hot key, so back up %s, and copy it to the pool's other folders.", p.Folder().Path(folder.KeyFile))
 	}

@@ -81,5 +81,10 @@ func TestAHaltThatTheMembersHaveNotConfirmedIsReportedSo(t *testing.T) {
 		if halts := r.pool.Halts(r.ctx); len(halts) != 1 || halts[0].Key != r.Seen.Validators[0].PublicKey || len(halts[0].Unconfirmed) < 4 {
 			r.Errorf("with all members down, the halts are %+v", halts)
 		}
+		defer r.startForAWhile(released.Operators...)()
+		time.Sleep(epoch)
+		if halts := r.pool.Halts(r.ctx); len(halts) != 1 || len(halts[0].Unconfirmed) > 0 {
+			r.Errorf("with all members back, the halts are %+v", halts)
+		}
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/keys/clusterfile"
-	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -74,14 +72,8 @@ func TestAfterAMigrationANewFolderNeedsNoFounder(t *testing.T) {
 		}
 		r.pool = testpool.Must(coordinator.Open(r.Path("new"), released.Password))
 		r.connect()
-		_, err := r.pool.Resume(r.ctx)
-		if r.must(err); r.pool.State().Count() != len(r.Seen.Validators) {
+		if r.expectDeadEnd(true); r.pool.State().Count() != len(r.Seen.Validators) {
 			r.Errorf("the new folder knows %d validators", r.pool.State().Count())
-		}
-		log := testpool.Must(clusterfile.Load(r.Path("new", folder.ClusterFile)))
-		epilogue := poollog.ReadEpilogue(r.pool.State().Lane, log.Records[len(log.Records)-1].Body)
-		if epilogue == nil || !testpool.Must(poollog.Fold(log.Definition, log.Old)).TakesDeadEnd(epilogue.DeadEnd) {
-			r.Error("the lane has no dead end")
 		}
 	})
 }

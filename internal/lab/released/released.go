@@ -17,8 +17,14 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/chain"
 )
 
-// Commits name the releases, the earliest first.
+// Commits name the releases whose pools had witnesses, the earliest first.
 var Commits = []string{"c99aaf23", "943b0e31"}
+
+// Third is the first release whose pools have a lane.
+const Third = "9dc43b6c"
+
+// WithALane name a pool that Third has made, and one that it has migrated.
+var WithALane = []string{Third, "943b0e31+" + Third}
 
 // Operators name the operators' folders. Dave has been replaced, and has erased his shares.
 var Operators = []string{"alice", "bob", "carol", "dave", "erin"}

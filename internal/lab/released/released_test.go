@@ -3,6 +3,7 @@ package released_test
 import (
 	"context"
 	"errors"
+	"net/http"
 	"net/netip"
 	"os"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
+	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -43,7 +45,9 @@ type revival struct {
 	beaconURL string
 	lab       *chain.Client
 	pool      *coordinator.Pool
-	load      func() // see operator.Seams
+	load      func()             // see operator.Seams
+	onListen  func(http.Handler) // with blocks, see chain.Config
+	blocks    *ledger.Ledger
 }
 
 func TestEachReleasesFoldersOpenSignMigrateAndReshare(t *testing.T) {
@@ -134,6 +138,7 @@ func (r *revival) startChainAfter(idle duty.Epoch) {
 	listener, err := r.host.Listen(address)
 	r.must(err)
 	config := chain.Config{Plan: openChain.Plan(), Cluster: &cluster.Cluster{Network: r.pool.Definition().Network}, Dir: r.TempDir()}
+	config.OnListen, config.Ledger = r.onListen, r.blocks
 	r.running.Go(func() {
 		if err := chain.Serve(r.ctx, listener, config); err != nil {
 			r.Errorf("the chain: %v", err)

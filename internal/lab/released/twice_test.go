@@ -2,6 +2,7 @@ package released_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -115,17 +117,23 @@ func (r *revival) changeGuardian() {
 
 // decide has all witnesses vote for a change, and puts its entry into Alice's log.
 func (r *revival) decide(state *poollog.State, change poollog.Change) *poollog.State {
+	decided := decideWith(state, change, func(id cluster.OperatorID) ed25519.PrivateKey {
+		return r.vaultOf(state.Operators[id].Name).Contents().Identity
+	})
+	r.appendFrame(r.Path("alice", "pools", fmt.Sprintf("%x.log", state.Pool[:])), poollog.DecidedFormat.Encode(&decided))
+	return testpool.Must(state.Next(&decided.Entry))
+}
+
+func decideWith(state *poollog.State, change poollog.Change, identityOf func(cluster.OperatorID) ed25519.PrivateKey) poollog.Decided {
 	decided := poollog.Decided{Entry: oldlog.Next(state, change)}
 	kind, voters := poollog.Commit, state.Witnesses.IDs()
 	if takeover := decided.Takeover(); takeover != nil {
 		kind, voters = poollog.Endorse, takeover.Witnesses
 	}
 	for _, id := range voters {
-		identity := r.vaultOf(state.Operators[id].Name).Contents().Identity
-		decided.Quorum.Votes = append(decided.Quorum.Votes, poollog.SignVote(id, identity, kind, 0, decided.Digest()))
+		decided.Quorum.Votes = append(decided.Quorum.Votes, poollog.SignVote(id, identityOf(id), kind, 0, decided.Digest()))
 	}
-	r.appendFrame(r.Path("alice", "pools", fmt.Sprintf("%x.log", state.Pool[:])), poollog.DecidedFormat.Encode(&decided))
-	return testpool.Must(state.Next(&decided.Entry))
+	return decided
 }
 
 // A new hot key was only a notice at the operators until the next entry. So another copy of the folder lacks it.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"maps"
@@ -62,6 +63,12 @@ func (c *command) finishMigration(deadEnd *poollog.Decided) error {
 		return cmp.Or(err, errors.New("the pool is migrated, but the chain lacks the old log's epilogue: run this command again"))
 	}
 	return nil
+}
+
+// HasDeadEnd reports whether a migrated pool's lane is known to have what stops a disk image that runs v0.2.0.
+func (p *Pool) HasDeadEnd(ctx context.Context) bool {
+	scout, err := p.log.Scout(ctx)
+	return err == nil && scout.DeadEnd != nil
 }
 
 // signedDeadEnd returns the old log's dead end, with the signatures of the guardian's keys that are at hand, or nil.
