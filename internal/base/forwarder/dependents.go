@@ -73,8 +73,8 @@ func (n *Node) dependents() (names []string) {
 	n.roster.mu.Lock()
 	defer n.roster.mu.Unlock()
 	for _, key := range keys {
-		if c := n.roster.candidates[key]; c != nil { // otherwise it is a pool's command
-			names = append(names, c.Name)
+		if name, isOperator := n.roster.names[key]; isOperator { // otherwise it is a pool's command
+			names = append(names, name)
 		}
 	}
 	slices.Sort(names)

@@ -72,6 +72,7 @@ type roster struct {
 	needSince  time.Time // zero while we have no need of lines
 	candidates map[Key]*candidate
 	readers    []Key
+	names      map[Key]string // of all that have ever been candidates, whose lines to us outlast that
 }
 
 type liveLines struct {
@@ -133,6 +134,9 @@ func (r *roster) lists(key Key) bool {
 func (n *Node) SetPools(pools []Pool) {
 	r := &n.roster
 	r.mu.Lock()
+	if r.names == nil {
+		r.names = map[Key]string{}
+	}
 	before := r.candidates
 	r.candidates = map[Key]*candidate{}
 	r.rankings, r.rotations, r.readers = nil, nil, nil
@@ -153,7 +157,7 @@ func (n *Node) SetPools(pools []Pool) {
 			if !slices.Equal(c.Addresses, operator.Addresses) {
 				c.retryAt = time.Time{}
 			}
-			c.Operator = operator
+			c.Operator, r.names[operator.Key] = operator, operator.Name
 			if r.candidates[operator.Key] == nil {
 				c.pools = nil
 			}

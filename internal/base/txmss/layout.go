@@ -1,6 +1,7 @@
 package txmss
 
 import (
+	"errors"
 	"fmt"
 	"math"
 )
@@ -44,6 +45,9 @@ func (l Layout) width() uint32 { return max(uint32(l.Width), 1) }
 // PeriodLeaves returns how many leaves a period has.
 func (l Layout) PeriodLeaves() uint32 { return PeriodEpochs + uint32(lanes)*l.width() }
 
+// ErrOutsideLife says that a key has no leaves for an epoch.
+var ErrOutsideLife = errors.New("there is no such leaf")
+
 // End returns the first epoch after the key's last whole period.
 func (l Layout) End() uint64 { return l.Anchor + uint64((l.Leaves-1)/l.PeriodLeaves())*PeriodEpochs }
 
@@ -85,12 +89,12 @@ func (l Layout) LaneLeaves(lane Lane, epoch uint64, turn uint16) (leaves []BornL
 
 func (l Layout) leaf(epoch, place uint64) (uint32, error) {
 	if epoch < l.Anchor {
-		return 0, fmt.Errorf("the key's leaves begin in epoch %d, after epoch %d", l.Anchor, epoch)
+		return 0, fmt.Errorf("%w: the key's leaves begin in epoch %d, after epoch %d", ErrOutsideLife, l.Anchor, epoch)
 	}
 	period := min((epoch-l.Anchor)/PeriodEpochs, uint64(l.Leaves)) // so that the product cannot wrap round
 	leaf := PossessionLeaf + 1 + period*uint64(l.PeriodLeaves()) + place
 	if leaf >= uint64(l.Leaves) {
-		return 0, fmt.Errorf("the key's %d leaves do not reach epoch %d", l.Leaves, epoch)
+		return 0, fmt.Errorf("%w: the key's %d leaves do not reach epoch %d", ErrOutsideLife, l.Leaves, epoch)
 	}
 	return uint32(leaf), nil
 }

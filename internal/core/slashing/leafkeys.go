@@ -54,7 +54,7 @@ func (k LeafKeys) Open(v *cluster.Validator, leaf uint32, m xmss.Message, coinSh
 	}
 	entry, path, err := k.store.Leaf(v, leaf)
 	if err != nil {
-		return nil, fmt.Errorf("the table of the leanXMSS key cannot be read: %w", err)
+		return nil, fmt.Errorf("%w, since its table cannot be read: %w", ErrNoIzarKey, err)
 	}
 	signing, err := txmss.Request{Key: v.Izar.Key, Leaf: leaf, Message: m}.Toss(coinShares)
 	if err != nil {

@@ -25,12 +25,13 @@ import (
 // A leanXMSS key's files lie in `izar/`, and are public. `KEY.table` has, for each leaf, a salt (32) and 80 chains of 4
 // values (20 each), all but each chain's last under a mask. `KEY.tree` can be computed again. It has the key's tree by
 // levels from the leaves up, with at least two nodes (20 each) in each of 32 levels, and then a root (40) of the VRF tree
-// for each 1,024 slots.
+// for each 1,024 slots. `KEY.sums` can be computed again too, and has a CRC-32 (4) of each leaf's part of the table.
+// The empty file `KEY.suspect` asks for the table to be checked.
 
 // Dir is the name of the tables' folder, in an operator's.
 const Dir = "izar"
 
-// Tables is the path of a folder with two public files for each key. With no copy of its table, a key is lost.
+// Tables is the path of a folder with the public files of each key. With no copy of its table, a key is lost.
 type Tables string
 
 // TablesIn returns the tables of an operator's folder.
@@ -60,6 +61,10 @@ func (t Tables) CheckRoom(size int64) error {
 
 // Scan reads a whole table, and returns the key's tree and the table's hash.
 func Scan(path string, parameter xmss.Value, leaves uint32) (*xmss.Tree, manifest.Digest, error) {
+	return scan(path, parameter, leaves, func([]byte) {})
+}
+
+func scan(path string, parameter xmss.Value, leaves uint32, visit func(entry []byte)) (*xmss.Tree, manifest.Digest, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, manifest.Digest{}, err
@@ -73,6 +78,7 @@ func Scan(path string, parameter xmss.Value, leaves uint32) (*xmss.Tree, manifes
 		if _, err := io.ReadFull(table, encoded[:]); err != nil {
 			return nil, manifest.Digest{}, fmt.Errorf("%s: leaf %d of %d: %w", path, leaf, leaves, err)
 		}
+		visit(encoded[:])
 		hashes = append(hashes, txmss.ParseEntry(&encoded).Masked.Hash(parameter, leaf))
 	}
 	if _, err := io.Copy(io.Discard, table); err != nil { // bytes past the last leaf spoil the hash
@@ -86,7 +92,7 @@ func Scan(path string, parameter xmss.Value, leaves uint32) (*xmss.Tree, manifes
 // The path must be on the same file system. reveals may be nil, and is then computed from the seed.
 func (t Tables) Install(h *Holding, path string, reveals *vrf.Tree) error {
 	c := &h.Certificate
-	tree, err := c.scan(path)
+	tree, sums, err := c.scan(path)
 	if err != nil {
 		return err
 	}
@@ -114,6 +120,9 @@ func (t Tables) Install(h *Holding, path string, reveals *vrf.Tree) error {
 	if err := os.Rename(path, t.TablePath(c.Key)); err != nil {
 		return err
 	}
+	if err := t.markSound(c.Key, sums); err != nil {
+		return err
+	}
 	return disk.Save(t.path(c.Key, "tree"), nodes) // which syncs the folder, and so the table's name too
 }
 
@@ -139,6 +148,9 @@ func (t Tables) Leaf(c *Certificate, leaf uint32) (entry *txmss.Entry, path xmss
 		_, err := f.ReadAt(encoded[:], int64(leaf)*txmss.EntrySize)
 		return err
 	})
+	if err == nil {
+		err = t.checkEntry(c.Key, leaf, encoded[:])
+	}
 	return txmss.ParseEntry(&encoded), path, err
 }
 
@@ -178,18 +190,23 @@ func (t Tables) read(key xmss.PublicKey, extension string, from func(*os.File) e
 	return nil
 }
 
-// Has reports whether a key has both of its files, and a table of the right length. It reads neither.
+// Has reports whether a key has its tree, and a table of the right length that is not suspect. It reads neither.
 func (t Tables) Has(c *Certificate) bool {
 	table, err := os.Stat(t.TablePath(c.Key))
 	_, treeErr := os.Stat(t.path(c.Key, "tree"))
-	return err == nil && treeErr == nil && table.Size() == int64(c.Charter.Layout.Leaves)*txmss.EntrySize
+	return err == nil && treeErr == nil && !t.isSuspect(c.Key) && table.Size() == int64(c.Charter.Layout.Leaves)*txmss.EntrySize
 }
 
-// Fix reads a key's files whole, and writes its tree anew if that is damaged. It fails unless the table is sound.
+// Mend reads a key's files whole, and writes its tree anew if that is damaged. It fails unless the table is sound.
 func (t Tables) Mend(h *Holding) error {
 	c := &h.Certificate
-	tree, err := c.scan(t.TablePath(c.Key))
-	if err != nil {
+	tree, sums, err := c.scan(t.TablePath(c.Key))
+	if errors.Is(err, ErrOtherTable) {
+		return errors.Join(err, t.markSuspect(c.Key))
+	} else if err != nil {
+		return err
+	}
+	if err := t.markSound(c.Key, sums); err != nil {
 		return err
 	}
 	stored, _ := os.ReadFile(t.path(c.Key, "tree")) // what cannot be read is written anew
@@ -202,16 +219,19 @@ func (t Tables) Mend(h *Holding) error {
 // ErrOtherTable says that a file was read whole, and is damaged.
 var ErrOtherTable = errors.New("it is not the table that the certificate names")
 
-// scan returns the tree of the table at a path, if that is the certified table.
-func (c *Certificate) scan(path string) (*xmss.Tree, error) {
-	tree, hash, err := Scan(path, c.Key.Parameter(), c.Charter.Layout.Leaves)
+// scan returns the tree and the checksums of the table at a path, if that is the certified table.
+func (c *Certificate) scan(path string) (_ *xmss.Tree, sums []byte, _ error) {
+	tree, hash, err := scan(path, c.Key.Parameter(), c.Charter.Layout.Leaves, func(entry []byte) { sums = append(sums, sumOf(entry)...) })
 	if err == nil && (hash != c.Table || tree.PublicKey() != c.Key) {
-		return nil, fmt.Errorf("%s: %w", path, ErrOtherTable)
+		return nil, nil, fmt.Errorf("%s: %w", path, ErrOtherTable)
 	}
-	return tree, err
+	return tree, sums, err
 }
 
 // Remove deletes a key's files.
-func (t Tables) Remove(key xmss.PublicKey) error {
-	return errors.Join(os.RemoveAll(t.TablePath(key)), os.RemoveAll(t.path(key, "tree")))
+func (t Tables) Remove(key xmss.PublicKey) (err error) {
+	for _, extension := range []string{"table", "tree", "sums", "suspect"} {
+		err = errors.Join(err, os.RemoveAll(t.path(key, extension)))
+	}
+	return err
 }

@@ -132,6 +132,9 @@ func (c *Contents) NewsFor(key tbls.PublicKey, generations uint32) []*manifest.C
 // OpenHandovers counts the validators whose signing limit has come by an epoch, and of whose next generation we have no
 // certificate.
 func (c *Contents) OpenHandovers(epoch duty.Epoch) (open int) {
+	if len(c.Limits) == 0 {
+		return 0
+	}
 	for _, v := range c.Validators {
 		newest := v.Newest()
 		if limit, stored := c.Limit(NameOf(&newest.Sharing)); stored && newest.Share != nil && limit.Watermark.Target <= epoch {

@@ -7,8 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -30,9 +29,7 @@ func (e *exam) disk() {
 	} else {
 		e.judgeSyncs(times)
 	}
-	var fs unix.Statfs_t
-	err := unix.Statfs(dir, &fs)
-	if free := fs.Bavail * uint64(fs.Bsize); err == nil && free < leastFree {
+	if free, err := disk.Free(dir); err == nil && free < leastFree {
 		e.note(Warning, "Free some space: on a full disk, signing stops.", "only %d MiB are free", free>>20)
 	}
 }

@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"fmt"
+
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/vrf"
 	"github.com/splitkey/splitkey/internal/base/xmss"
@@ -48,8 +50,10 @@ func (d *Driver) withReveal(q duty.Query) (_ duty.Query, err error) {
 	if h == nil || q.VRFRoot == nil {
 		return q, slashing.ErrNoIzarKey
 	}
-	q.VRFProof, err = d.folder.Tables.Reveal(h, uint64(q.Slot))
-	return q, err
+	if q.VRFProof, err = d.folder.Tables.Reveal(h, uint64(q.Slot)); err != nil {
+		return q, fmt.Errorf("%w: %w", slashing.ErrNoIzarKey, err)
+	}
+	return q, nil
 }
 
 func (d *Driver) newGrinders() *queue[engine.Grind] {

@@ -43,10 +43,11 @@ func (d *Directory) lists(identity manifest.Key) bool {
 	return listed
 }
 
-// Directories returns the directory of each pool that we serve. A pool keeps its Directory until its operators change.
+// Directories returns the directory of each pool that we serve, or still do duties for.
+// A pool keeps its Directory until its operators change.
 func (k *Keeper) Directories() map[manifest.Digest]*Directory {
 	directories := map[manifest.Digest]*Directory{}
-	for id, p := range k.pools() {
+	for id, p := range k.linkedPools() {
 		if r := p.brief(); r != nil {
 			directories[id] = r.directory
 		}
@@ -59,7 +60,7 @@ func (k *Keeper) DirectoriesChanged() <-chan struct{} { return k.directoriesChan
 
 // Lists reports whether one of our pools has ever admitted an operator.
 func (k *Keeper) Lists(identity manifest.Key) bool {
-	for _, p := range k.pools() {
+	for _, p := range k.linkedPools() {
 		if r := p.brief(); r != nil && r.directory.lists(identity) {
 			return true
 		}

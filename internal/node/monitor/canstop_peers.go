@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/profiles"
@@ -61,8 +62,9 @@ func (p Peer) isOtherwiseUnsound() bool { return p.Linked && !p.isSound() && !p.
 func (s Snapshot) Fitness() profiles.Fitness {
 	r := &review{Snapshot: s}
 	r.runChecks(halt)
-	f := profiles.Fitness{LacksShares: s.Lacking > 0, Unlinked: map[cluster.OperatorID][]cluster.OperatorID{}}
-	f.Sound = !r.halted() && !s.nodesHang() && s.Lacking+s.Fenced+s.Uncleared == 0 && s.Stopping == "" && !s.awaitsLeaves()
+	f := profiles.Fitness{LacksShares: s.lacksShares(), Unlinked: map[cluster.OperatorID][]cluster.OperatorID{}}
+	f.Sound = !r.halted() && !f.LacksShares && !r.mayFailUnseen() &&
+		!s.nodesHang() && s.Fenced+s.Uncleared == 0 && s.Stopping == "" && !s.awaitsLeaves()
 	if s.Cluster == nil || len(s.Links.Unlinked) == 0 {
 		return f
 	}
@@ -81,9 +83,33 @@ func (s Snapshot) Fitness() profiles.Fitness {
 	return f
 }
 
+// mostEmptySlots is how old our head may be for peers to count on us. A longer run of empty slots is rare, and passes.
+const mostEmptySlots = 4
+
+// mayFailUnseen finds what no duty has shown yet. Without its pool's log, an operator cannot know which shares it lacks.
+func (r *review) mayFailUnseen() bool {
+	follows := func(node beacon.Health) bool { return node.Usable() && node.Head+mostEmptySlots >= r.Slot }
+	return r.EndingShares > 0 || r.DiskFull || !slices.ContainsFunc(r.Beacons, follows) ||
+		len(slices.Concat(oldHead(r), poolLogUnread(r), executionBehind(r))) > 0
+}
+
+// IzarEpoch returns the first epoch from now on that is under Izar, if that comes within a period of leaves.
+func (s Snapshot) IzarEpoch() (_ duty.Epoch, isNear bool) {
+	for epoch := s.epoch(); epoch <= s.epoch()+txmss.PeriodEpochs; epoch++ {
+		if s.Chain.RulesIn(epoch).HashBased {
+			return epoch, true
+		}
+	}
+	return 0, false
+}
+
 // awaitsLeaves reports whether we lack a part of a leanXMSS key, or it has no leaf for a block that was born after our start.
 func (s Snapshot) awaitsLeaves() bool {
-	if s.Cluster == nil || s.Chain == nil || !s.Chain.RulesAt(s.Slot).HashBased {
+	if s.Cluster == nil || s.Chain == nil {
+		return false
+	}
+	epoch, isNear := s.IzarEpoch()
+	if !isNear {
 		return false
 	}
 	if slices.ContainsFunc(s.IzarKeys, keymanager.IzarTrouble.IsOurLack) {
@@ -93,7 +119,7 @@ func (s Snapshot) awaitsLeaves() bool {
 		if v.Izar == nil {
 			return false
 		}
-		_, born, err := v.Izar.Layout.LaneLeaf(txmss.BlockLane, uint64(s.Chain.EpochOf(s.Slot)))
+		_, born, err := v.Izar.Layout.LaneLeaf(txmss.BlockLane, uint64(epoch))
 		return err == nil && s.Chain.FirstSlot(duty.Epoch(born)) <= s.StartSlot
 	})
 }

@@ -18,8 +18,8 @@ import (
 var catalogue = []check{
 	// No beacon node has named the chain since the process began, or nobody has confirmed the chain spec.
 	{name: "no_chain", severity: halt, find: noChain, beforeChain: true},
-	// Each node is down, hangs, is syncing or optimistic, has had no block for over an epoch, or has not answered yet. Or
-	// the node that decides our target has had no block for that long, while a fallback node has.
+	// Each node is down, hangs, is syncing or optimistic, or has not answered yet. Or our head is as old as under `old_head`,
+	// and we released no partial in our last two slots with a duty.
 	{name: "no_beacon_node", severity: halt, find: noBeaconNode},
 	// The engine is over a second behind the clock.
 	{name: "engine_stuck", severity: halt, find: engineStuck},
@@ -45,6 +45,9 @@ var catalogue = []check{
 	{name: "runs_twice", severity: problem, find: runsTwice, verdict: "RUNS TWICE"},
 	// More than f members of one committee have a link to us, and say that nothing of ours arrives on it.
 	{name: "unheard", severity: problem, find: peersHearNothing},
+	// We still sign, but no beacon node has had a block for over an epoch. Or the node that decides our target has had
+	// none, while a fallback node has. Unless the chain itself has no blocks, our votes are for a wrong head.
+	{name: "old_head", severity: problem, find: oldHead},
 	// The operator was made with a TPM that it cannot reach. It attests only under epoch plans that 2f + 1 other members
 	// confirm.
 	{name: "tpm_unreachable", severity: problem, find: tpmUnreachable},

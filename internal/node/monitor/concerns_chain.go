@@ -36,6 +36,25 @@ func noBeaconNode(r *review) []Concern {
 	if r.NodesSilent {
 		return one(fix, "no beacon node has answered /eth/v1/node/syncing in this slot or the last")
 	}
+	if r.signedOfLate() {
+		return nil
+	}
+	return oldHead(r)
+}
+
+// signedOfLate reports whether we released a partial in one of our last two busy slots, in this epoch or the last.
+func (s Snapshot) signedOfLate() bool {
+	slots := s.Tracker.Slots()
+	return slices.ContainsFunc(slots[max(0, len(slots)-2):], func(slot tracker.Slot) bool {
+		return slot.Released > 0 && s.Chain.EpochOf(slot.Slot)+1 >= s.epoch()
+	})
+}
+
+// oldHead stays silent beside a halt, under which nothing is signed.
+func oldHead(r *review) []Concern {
+	if r.halted() {
+		return nil
+	}
 	// We keep to the target of a node that dissents, so no fallback makes up for it.
 	misleads := func(node beacon.Health) bool { return node.Dissents && node.Stuck(r.Chain, r.Slot) }
 	if r.judgesHeads() && slices.ContainsFunc(r.Beacons, misleads) {

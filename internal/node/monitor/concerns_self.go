@@ -84,14 +84,19 @@ func TPMOutOfReach(fault string) Concern {
 	}
 }
 
+func (s Status) lacksShares() bool { return s.Lacking+len(s.ForgottenPools) > 0 }
+
 func lackingShares(r *review) []Concern {
 	const fix = "Restore a later backup of keys.vault, or ask the pool to refresh: `splitkey pool status` names them."
-	return when(r.Lacking > 0, fix, "it has no share of %d validators that their pool counts on it for", r.Lacking)
+	const poolFix = "Restore a later backup. If there is none, run `splitkey serve` with that pool's definition, and ask the pool to refresh."
+	return slices.Concat(
+		when(r.Lacking > 0, fix, "it has no share of %d validators that their pool counts on it for", r.Lacking),
+		when(len(r.ForgottenPools) > 0, poolFix, "its peers count on it in pools that it neither serves nor has a share of: %v", r.ForgottenPools))
 }
 
 func needsBackup(r *review) []Concern {
 	fix := "Run `splitkey backup FILE`, and move that file off this machine."
-	if r.Lacking > 0 {
+	if r.lacksShares() {
 		fix = "See to the lacking shares first, and keep every backup until then. " + fix
 	}
 	return when(r.NeedsBackup, fix, "its shares have changed since its last backup")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
@@ -13,24 +14,36 @@ import (
 func noAgreement(r *review) []Concern {
 	const fix = "Compare our beacon node's head, target and source with the other members', and with another source. " +
 		"Fix only the nodes that are on the wrong branch."
-	peers, _ := r.setbacks()
-	return when(len(peers) > 0 && !r.halted(), fix,
-		"for a whole epoch it has agreed on no attestation in its committees with operators %v", peers)
+	disputes, _ := r.setbacks()
+	return when(len(disputes) > 0 && !r.halted(), fix,
+		"for a whole epoch it has agreed on no attestation in its committees with %s", r.nameMembers(disputes))
 }
 
 // nothingSigned stays silent beside any other problem, which as a rule is its cause.
 func nothingSigned(r *review) []Concern {
 	const fix = "The status page gives the reason for each miss, and the members that were absent or late."
-	_, peers := r.setbacks()
-	return when(len(peers) > 0 && len(r.Problems) == 0, fix,
+	_, droughts := r.setbacks()
+	return when(len(droughts) > 0 && len(r.Problems) == 0, fix,
 		"for a whole epoch it has missed every attestation, or every one that it was to submit, "+
-			"in its committees with operators %v", peers)
+			"in its committees with %s", r.nameMembers(droughts))
 }
 
-// setbacks returns the peers in the committees that have a dispute, and in those that have a drought. It leaves out a
+func peersIn(committees [][]cluster.OperatorID) []cluster.OperatorID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(committees...))))
+}
+
+func (s Snapshot) nameMembers(committees [][]cluster.OperatorID) string {
+	var peers []p2p.ID
+	for _, id := range peersIn(committees) {
+		peers = append(peers, p2p.ID(id))
+	}
+	return s.nameAll(peers)
+}
+
+// setbacks returns the peers in each committee that has a dispute, and in each that has a drought. It leaves out a
 // committee that has handed all of its validators over.
-func (s Snapshot) setbacks() (disputed, dry []cluster.OperatorID) {
-	disputes, droughts := s.Tracker.Setbacks(s.Pool, s.epoch())
+func (s Snapshot) setbacks() (disputes, droughts [][]cluster.OperatorID) {
+	disputes, droughts = s.Tracker.Setbacks(s.Pool, s.epoch())
 	if len(disputes)+len(droughts) == 0 || s.Cluster == nil {
 		return nil, nil
 	}
@@ -43,11 +56,8 @@ func (s Snapshot) setbacks() (disputed, dry []cluster.OperatorID) {
 			serving[name(v.Operators)] = true
 		}
 	}
-	peersIn := func(committees [][]cluster.OperatorID) []cluster.OperatorID {
-		committees = slices.DeleteFunc(committees, func(peers []cluster.OperatorID) bool { return !serving[name(peers)] })
-		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(committees...))))
-	}
-	return peersIn(disputes), peersIn(droughts)
+	hasEnded := func(peers []cluster.OperatorID) bool { return !serving[name(peers)] }
+	return slices.DeleteFunc(disputes, hasEnded), slices.DeleteFunc(droughts, hasEnded)
 }
 
 func handoverOpen(r *review) []Concern {

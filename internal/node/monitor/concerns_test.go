@@ -16,9 +16,11 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/profiles"
+	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
 func forkAt(epoch duty.Epoch) func(*fixed) {
@@ -93,7 +95,9 @@ var snapshotFaults = []snapshotFault{
 	{"!no_chain", 8, func(f *fixed) { *f = fixed{Snapshot{Status: Status{Count: f.Count}, Tracker: f.Tracker}} }},
 	{"!no_beacon_node node_unusable", 8, func(f *fixed) { f.Beacons[0].Problem = "syncing" }},
 	{"!no_beacon_node", 8, func(f *fixed) { f.NodesSilent = true }},
-	{"!no_beacon_node", 8, func(f *fixed) { f.Beacons[0].Head = 37 }},
+	{"!no_beacon_node", 8, func(f *fixed) { f.Beacons[0].Head, f.Tracker = 37, tracker.New(1, f.Chain) }},
+	{"!old_head", 0, func(f *fixed) { f.Beacons[0].Head = 37 }},
+	{"lacking_shares", 0, func(f *fixed) { f.ForgottenPools = make([]manifest.Digest, 1) }},
 	{"", 0, func(f *fixed) { f.Beacons[0].Head = 38 }},
 	{"node_unusable", 0, func(f *fixed) { f.Beacons = append(f.Beacons, beacon.Health{Head: 37}) }},
 	{"index_unknown", 0, func(f *fixed) { f.LookUpFails = true; f.Undeposited = 1 }},

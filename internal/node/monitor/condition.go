@@ -1,12 +1,17 @@
 package monitor
 
 import (
+	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
+
+// mostDisputes bounds an answer that a pool asks for three times in each slot.
+const mostDisputes = 256
 
 // Condition returns what the operator tells a pool of itself and of its peers. The peers have their local ids.
 // Anybody who knows the pool's id may ask, so the concerns have their names only, and no warning is among them.
@@ -27,7 +32,11 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 		c.UnknownForkAt = uint64(s.begins(fork).Unix())
 	}
 	if s.Running {
-		c.Disputed = cluster.Union(s.setbacks())
+		// A committee that lacks the links to sign needs no other explanation.
+		c.Disputes = slices.DeleteFunc(slices.Concat(s.setbacks()), s.lacksLinks)
+		if c.Disputed = peersIn(c.Disputes); len(c.Disputes) > mostDisputes {
+			c.Disputes = nil
+		}
 	}
 	c.NoFinality = r.Finality.Stalled
 	c.FenceLasts = s.Fenced > 0 && s.Slot > s.StartSlot+missingPlanPatience && !s.NodeSourceLags
@@ -58,6 +67,12 @@ func (s Snapshot) Condition() (c keyapi.Condition) {
 		}
 	}
 	return c
+}
+
+// lacksLinks reports whether over f of our peers in a committee are not linked.
+func (s Snapshot) lacksLinks(peers []cluster.OperatorID) bool {
+	unlinked := slices.DeleteFunc(slices.Clone(peers), func(id cluster.OperatorID) bool { return !slices.Contains(s.Links.Unlinked, p2p.ID(id)) })
+	return len(unlinked) > cluster.Tolerated(len(peers)+1)
 }
 
 // nodesHang finds beacon nodes that hang most of a slot before the concern no_beacon_node does.

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/keymanager"
@@ -54,6 +55,9 @@ type Status struct {
 	// Lacking counts the validators that a pool's log gives it a seat for, and of which it has no share.
 	Lacking     int  `json:"validators_lacking_share"`
 	NeedsBackup bool `json:"needs_backup"` // its shares or limits have changed since its last backup
+
+	// ForgottenPools are those in which peers share seats with it, and of which it has neither a share nor the definition.
+	ForgottenPools []manifest.Digest `json:"forgotten_pools,omitempty"`
 
 	// LookUpFails says that the last request for validators' indices has failed.
 	LookUpFails bool `json:"look_up_fails,omitempty"`

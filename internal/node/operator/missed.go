@@ -3,10 +3,12 @@ package operator
 import (
 	"context"
 	"slices"
+	"weak"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
 // manyDials wait only after a start, or a wide partition.
@@ -16,7 +18,12 @@ const manyDials = 32
 // While all is well it looks once in each slot, and soon after any sign of a change.
 func (o *operator) keepPeersTold(ctx context.Context) {
 	var absences map[cluster.OperatorID]int
+	var told weak.Pointer[sharedb.Contents]
 	for pause := o.config.pace(); wait.Sleep(ctx, pause); {
+		if contents := o.shareDB.Contents(); told.Value() != contents {
+			told = weak.Make(contents)
+			o.profiles.SetPools(contents.SharedPools())
+		}
 		observed := o.observeFitness()
 		if observed.RunsTwice() {
 			o.stamps.NoteTwin() // the twin writes plans that our disk lacks

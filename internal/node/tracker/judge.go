@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
@@ -67,6 +68,10 @@ func (e *entry) explain() (Reason, error) {
 		return BadShares, nil
 	case errors.Is(f.Refusal, engine.ErrNoCoin):
 		return e.whyNoCoin(), f.Refusal
+	case errors.Is(f.Refusal, slashing.ErrNoLeaf):
+		return NoLeaf, f.Refusal
+	case errors.Is(cmp.Or(f.Refusal, f.Beacon), slashing.ErrNoIzarKey), errors.Is(f.Refusal, txmss.ErrOutsideLife):
+		return NoIzarKey, cmp.Or(f.Refusal, f.Beacon)
 	case f.Refusal != nil && !errors.Is(f.Refusal, slashing.ErrLate):
 		return Refused, f.Refusal
 	case !e.tookPart() && (f.NotBegun || e.Trace.Opened != 0 && e.Trace.Fetched == 0):
@@ -120,7 +125,11 @@ func (e *entry) whyUnsigned() Reason {
 // cutoff is when the last quarter of a duty's time begins. An attester votes by half time, whether or not the block came.
 func (e *entry) cutoff() time.Duration { return e.due - (e.due-e.opens)/4 }
 
+// tookPart is false without a leaf or a key, since we then wait for nobody.
 func (e *entry) tookPart() bool {
+	if e.reason == NoLeaf || e.reason == NoIzarKey {
+		return false
+	}
 	healthy := e.Failure == nil || !e.Failure.ClockWrong && !e.Failure.Closed
 	return healthy && (e.Trace.Round != 0 || e.Trace.Decided != 0)
 }

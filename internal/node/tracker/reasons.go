@@ -12,6 +12,8 @@ const (
 	OffPlan        Reason = "off_plan"
 	BeaconNode     Reason = "beacon_node"
 	Refused        Reason = "refused"
+	NoLeaf         Reason = "no_leaf"
+	NoIzarKey      Reason = "no_izar_key"
 	DiskFailed     Reason = "disk_failed"
 	DiskSlow       Reason = "disk_slow"
 	CutOff         Reason = "cut_off"
@@ -50,12 +52,16 @@ var Catalogue = []Advice{
 	{Refused, true, "signing it could have been slashable",
 		"Once after a reorg or a handover, nothing. " +
 			"If it recurs, compare the beacon node with another. Never delete the store."},
+	{NoLeaf, true, "its leanXMSS key had no leaf that we may use",
+		"After a start, a move or a refresh, nothing: new leaves come within 8 epochs. Otherwise the key is too narrow for its duties."},
+	{NoIzarKey, true, "we could not use its leanXMSS key",
+		"`splitkey status` says whether we lack its secrets or its table, which the other members send, or whether it has run out."},
 	{DiskFailed, true, "the slashing store could not be written",
 		"Free space or repair the disk. Signing resumes by itself."},
 	{DiskSlow, true, "the slashing store was not synced in time",
 		"Give the data folder a faster disk, or one of its own. `splitkey doctor` times it."},
 	{CutOff, true, "no other member was heard",
-		"Check our network and firewall, and that peers reach the address in our operator record. " +
+		"Ask whether the other members run. If they do, check our network and firewall, and that they reach the address in our operator record. " +
 			"Members that are linked all the same await an epoch plan, or have no beacon node."},
 	{NoQuorum, false, "too few members took part in time", "Tell the absent members, or have the pool replace them."},
 	{NoAgreement, false, "the members did not agree in time",

@@ -102,7 +102,7 @@ func matcher(r *http.Request) (func(*watch.Validator) bool, error) {
 		return nil, err
 	}
 	isOperator := func(m watch.Member) bool { return m.ID == cluster.OperatorID(operator) }
-	id := strings.ToLower(r.URL.Query().Get("id"))
+	id := strings.ToLower(strings.TrimSpace(r.URL.Query().Get("id")))
 	return func(v *watch.Validator) bool {
 		return (signing == "" || v.Signing == signing) &&
 			(status == "" || v.Status == status) &&
@@ -112,10 +112,10 @@ func matcher(r *http.Request) (func(*watch.Validator) bool, error) {
 	}, nil
 }
 
-// hasID takes an index, or the beginning of a public key.
+// hasID takes an index, or the beginning of a public key. A number of under ten digits is an index.
 func hasID(v *watch.Validator, id string) bool {
-	if strings.HasPrefix(id, "0x") {
-		return strings.HasPrefix(v.PublicKey.String(), id)
+	if index, err := strconv.ParseUint(id, 10, 64); err == nil && len(id) < 10 {
+		return v.Index != nil && uint64(*v.Index) == index
 	}
-	return v.Index != nil && strconv.FormatUint(uint64(*v.Index), 10) == id
+	return strings.HasPrefix(v.PublicKey.String(), "0x"+strings.TrimPrefix(id, "0x"))
 }

@@ -230,6 +230,10 @@ var (
 		cause: "fork_ahead", severity: Warning, title: "Operators will stop at a coming fork",
 		text: "runs a release that does not sign for the next epoch's fork", fix: "Ask each owner to upgrade before then.",
 	})
+	oldHead = define(kind{
+		cause: "old_head", severity: Warning, title: "Operators sign on an old head",
+		text: "still signs, but its beacon node has had no block for over an epoch", fix: askOwner,
+	})
 	listMissing = define(kind{
 		cause: "list_missing", severity: Warning, title: "Operators lack a list of duties",
 		text: "attests, but its beacon node does not name the proposers, the sync committee or the payload committees",
@@ -357,7 +361,7 @@ var haltKinds = map[string]*kind{
 }
 
 // problemKinds reads the names of an operator's other problems. We see the rest in its seats.
-var problemKinds = map[string]*kind{"unknown_fork": forkAhead, "runs_twice": runsTwice, "tpm_unreachable": tpmUnreachable, "list_missing": listMissing, "pool_log_unread": noExecutionNode, "execution_behind": noExecutionNode}
+var problemKinds = map[string]*kind{"unknown_fork": forkAhead, "old_head": oldHead, "runs_twice": runsTwice, "tpm_unreachable": tpmUnreachable, "list_missing": listMissing, "pool_log_unread": noExecutionNode, "execution_behind": noExecutionNode}
 
 var seatKinds = map[report.SeatState]*kind{
 	report.SeatSilent:               silent,
@@ -386,9 +390,10 @@ var needTexts = map[string]string{
 	report.NeedsDealing: "a mandate for it is open: run `splitkey pool resume`, or `splitkey pool discard`",
 	report.NeedsCertificate: "its handover is overdue. Its former members try again in each epoch: see that they and the " +
 		"new members run, with their execution nodes, and that the chain finalises",
-	report.NeedsHandover:  "its next shares are in the log, and take over by themselves",
-	report.NeedsNewShares: "its newest shares are lost: run `splitkey pool resume` with the guardian",
-	report.NeedsCommit:    "a member lacks its certificate: run `splitkey pool resume`",
+	report.NeedsHandover: "its next shares are in the log, and take over by themselves",
+	report.NeedsNewShares: "its newest shares are lost: run `splitkey pool resume` with the guardian. Have ALL members keep " +
+		"their older backups, since a threshold of older shares brings the key back",
+	report.NeedsCommit: "a member lacks its certificate: run `splitkey pool resume`",
 	report.NeedsDeposit: "this folder has written no deposit for it; if it needs one, " +
 		"run `splitkey pool create`",
 	report.NeedsStop: "its STOP is open, and it cannot be reshared meanwhile: finish that with `splitkey pool stop`, " +

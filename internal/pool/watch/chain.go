@@ -207,8 +207,10 @@ func (c *chainReader) countBlocks(ctx context.Context, chain *duty.Chain, first 
 			case d.Slot == 0 || d.Slot > head:
 			case at < 0:
 				count.Missed = append(count.Missed, MissedBlock{Slot: d.Slot, Validator: d.Validator})
-			case blocks[at].Proposer == d.Validator: // otherwise a reorganisation took the duty away
+			case blocks[at].Proposer == d.Validator:
 				count.Proposed++
+			default:
+				count.Unjudged++
 			}
 		}
 		c.history.update(epoch, func(e *Epoch) { e.Blocks = count })

@@ -149,15 +149,21 @@ func (c committee) findLockOut() {
 	}
 }
 
-// disputedBy reports whether a member says that it gets no attestation through in a committee with each of the others.
-// That is as a rule this committee. Its other committees may be well.
+// disputedBy reports whether a member says that it gets no attestation through in this committee. One that names only
+// peers is taken to mean each committee that they fill.
 func (c committee) disputedBy(member int) bool {
 	for i := range c {
 		if i != member && c[member].views[c[i].id]&seenDisputed == 0 {
 			return false
 		}
 	}
-	return true
+	isStranger := func(id cluster.OperatorID) bool {
+		return !slices.ContainsFunc(c, func(p place) bool { return p.id == id })
+	}
+	named := c[member].Condition.Disputes
+	return len(named) == 0 || slices.ContainsFunc(named, func(peers []cluster.OperatorID) bool {
+		return len(peers) == len(c)-1 && !slices.ContainsFunc(peers, isStranger)
+	})
 }
 
 func (t *testimony) add(seen view) {

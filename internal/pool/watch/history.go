@@ -45,6 +45,7 @@ type Votes struct {
 type Blocks struct {
 	Proposed int           `json:"proposed"`
 	Missed   []MissedBlock `json:"missed,omitempty"`
+	Unjudged int           `json:"unjudged,omitempty"` // their slots have another proposer's block, as after a reorganisation
 }
 
 // MissedBlock is a proposal of which the chain has no block.

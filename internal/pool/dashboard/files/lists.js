@@ -12,7 +12,7 @@ function operatorRow(operator) {
   const { id, name, trouble, seats, seats_failing: failing, seats_stopped: stopped, votes_owed: owed, votes_missed: missed } = operator;
   return [
     rowHead(el("a", linkTo({ operator: id }), name), operator.tpm ? el("span.quiet", " TPM") : ""),
-    el("td", el(`span.${toneOf(operator)}.loud`, trouble ? causeWords(trouble) : "ready")),
+    el("td.state", el(`span.${toneOf(operator)}.loud`, trouble ? causeWords(trouble) : "ready")),
     el("td.number", count(seats)),
     el("td.number", stopped ? el("span.bad.loud", count(stopped)) : el("span.quiet", "0")),
     // A committee's votes land without a member that fails, and so say nothing of that member.
@@ -20,7 +20,7 @@ function operatorRow(operator) {
   ];
 }
 
-export function showOperators(operators, unfolded) {
+export function showOperators(pool, operators, unfolded) {
   const having = tone => operators.filter(operator => toneOf(operator) === tone).length;
   show("operators-legend", Object.entries({ good: "ready", warn: "failing", bad: "at fault for a stop" })
     .map(([tone, text]) => having(tone) > 0 && el(`li.${tone}`, `${count(having(tone))} ${text}`)));
@@ -29,7 +29,8 @@ export function showOperators(operators, unfolded) {
     ...linkTo({ operator: operator.id }), tabindex: -1, title: `${operator.name}: ${causeWords(operator.trouble ?? "ready")}`,
   })));
   const open = unfolded.has("operators");
-  const headings = [["th", "Operator"], ["th", "State"], ["th.number", "Seats"], ["th.number", "Stopped"], ["th.number.wide", "Committees' votes"]];
+  const headings = [["th", "Operator"], ["th", "State"], ["th.number", "Seats"], ["th.number", "Stopped"],
+    ["th.number.wide", `Committees' votes in ${pool.votes_epoch === undefined ? "one epoch" : `epoch ${pool.votes_epoch}`}`]];
   show("operators",
     table("table", headings, (open ? operators : operators.slice(0, operatorsShown)).map(operatorRow)),
     operators.length > operatorsShown &&
@@ -69,7 +70,7 @@ function validatorRow(nameOf, v) {
 export function showValidators(pool, operators, filter, { error, matches, validators }) {
   const names = new Map(operators.map(({ id, name }) => [id, name])), nameOf = id => names.get(id) ?? `operator ${id}`;
   showFilters(pool, nameOf, filter);
-  if (error) return show("validators", el("p.quiet", error.message));
+  if (error) return show("validators", el("p.quiet", error.answered ? error.message : "The service does not answer, so this list is not known."));
   if (!matches) return show("validators", el("p.quiet", "No validator matches."));
   const offset = Number(filter.get("offset")), end = offset + validators.length;
   const turn = (to, text) => el("a", linkTo({ ...Object.fromEntries(filter), offset: to }), text);

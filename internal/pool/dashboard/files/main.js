@@ -46,7 +46,7 @@ function draw() {
   showFindings(pool, unfolded);
   showHistory(pool, history.bars, chosenBar);
   showIncome(pool, accounts, chosenIncome);
-  showOperators(operators, unfolded);
+  showOperators(pool, operators, unfolded);
 }
 
 async function refresh() {
@@ -83,12 +83,13 @@ byId("live").addEventListener("click", ({ target: { dataset: { fold } } }) => {
   if (!fold) return;
   if (!unfolded.delete(fold)) unfolded.add(fold);
   showFindings(pool, unfolded);
-  showOperators(operators, unfolded);
+  showOperators(pool, operators, unfolded);
 });
 
 byId("find").addEventListener("submit", event => {
   event.preventDefault();
-  const query = byId("query").value.trim(), named = operators.find(operator => operator.name === query);
+  const query = byId("query").value.trim(), named = operators.find(operator => operator.name === query) ??
+    operators.find(operator => operator.name.toLowerCase() === query.toLowerCase());
   location.hash = new URLSearchParams(named ? { operator: named.id } : query ? { id: query } : {});
 });
 

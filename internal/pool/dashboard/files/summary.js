@@ -56,7 +56,9 @@ function balanceFigure(pool, day) {
   const proposed = counted.reduce((sum, { blocks }) => sum + blocks.proposed, 0);
   const missed = counted.reduce((sum, { blocks }) => sum + (blocks.missed?.length ?? 0), 0);
   const done = proposed + missed ? `${count(proposed)} of ${plural(proposed + missed, "block")}` : "no block owed";
-  const blocks = counted.length ? `${done} in ${duration(counted.length * pool.clock.epoch_ms)}` : "blocks unknown";
+  const unjudged = counted.reduce((sum, { blocks }) => sum + (blocks.unjudged ?? 0), 0);
+  const others = unjudged ? `; ${count(unjudged)} more went to other proposers` : "";
+  const blocks = counted.length ? `${done} in ${duration(counted.length * pool.clock.epoch_ms)}${others}` : "blocks unknown";
   const known = pool.balance_gwei !== undefined;
   return figure("Balance in ETH", known ? "data" : "idle", known ? count(Math.round(pool.balance_gwei / 1e9)) : "unknown", blocks);
 }

@@ -36,7 +36,7 @@ export function showMisses(o) {
     const times = id => misses.filter(miss => blamed(miss.members).some(member => member.id === id)).length;
     return el("li",
       el("div.spread", el("h3", sentence(advice.meaning)), el("span.note", el("code", reason), ` × ${count(o.total.reasons?.[reason] ?? misses.length)}`)),
-      culprits(o, [...members.values()].sort((a, b) => times(b.id) - times(a.id) || a.id - b.id), advice.ours),
+      culprits(o, [...members.values()].sort((a, b) => times(b.id) - times(a.id) || a.id - b.id), advice.ours && reason !== "cut_off"),
       el("p.note", prose(advice.fix)),
       misses.length > 0 && el("p.note.tags", `Last in slot ${misses[0].slot}:`,
         misses.filter(miss => miss.slot === misses[0].slot).slice(0, 3).map(miss => linkTo(miss, `${miss.validator}'s ${miss.kind}`))));

@@ -61,10 +61,20 @@ function draw() {
   showBeacons(overview);
 }
 
+// showPaused keeps the verdict's details, which the reader has paused to look at.
+function showPaused() {
+  const [, headline, ...details] = judge(overview);
+  byId("live").classList.remove("stale");
+  showVerdict("idle", `Paused at ${answeredAt.toLocaleTimeString()}`, el("p", `The verdict was then: ${headline}.`), ...details);
+}
+
+// refresh asks during a pause too, since the operator may stop meanwhile.
 async function refresh() {
   try {
     catalogue ??= await ask("v1/reasons");
-    overview = complete(await ask("v1/overview"));
+    const latest = complete(await ask("v1/overview"));
+    if (paused) return showPaused();
+    overview = latest;
   } catch {
     byId("live").classList.add("stale");
     return showVerdict("bad", "The operator does not answer", el("p", "It may have stopped, or now serve on another port. ",
@@ -97,7 +107,7 @@ strip.addEventListener("keydown", event => {
 });
 
 byId("pause").addEventListener("click", () => {
-  paused = !paused;
+  paused = !paused && Boolean(overview);
   show("pause", paused ? "Resume" : "Pause");
 });
 
@@ -121,6 +131,6 @@ addEventListener("hashchange", async () => {
 });
 
 for (;;) {
-  if (!paused && !(document.hidden && overview)) await refresh().catch(reportError);
+  if (!(document.hidden && overview)) await refresh().catch(reportError);
   await new Promise(resume => setTimeout(resume, Math.max(1000, overview?.slot_ms / 6 || 0)));
 }

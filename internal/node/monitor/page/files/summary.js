@@ -60,6 +60,7 @@ export function showFigures(o) {
   const { votes, proposals } = o.on_chain;
   const owed = proposals.included + proposals.missed;
   const unjudged = "none judged by the chain yet";
+  const span = proposals.unjudged ? `since the start; ${count(proposals.unjudged)} more could not be judged` : owed ? "since the start" : unjudged;
   const right = (name, n) => votes.judged
     ? figure(name, fraction(n, votes.judged), `${count(n)} of ${plural(votes.judged, "vote")}, as the chain later showed`)
     : figure(name, "–", unjudged);
@@ -72,8 +73,8 @@ export function showFigures(o) {
     figure("Peers linked", `${count(o.links.linked)} of ${count(o.links.peers)}`, `${count(o.peers.filter(peer => peer.lies).length)} caught lying`, o.links.linked < o.links.peers && "warn"),
     right("Right heads", votes.right_head),
     right("Right targets", votes.right_target),
-    figure("Blocks in the chain", owed ? `${count(proposals.included)} of ${count(owed)}` : "–", owed ? "since the start" : unjudged),
-    figure("Blocks missed", owed ? count(proposals.missed) : "–", owed ? "since the start" : unjudged, proposals.missed && "bad"));
+    figure("Blocks in the chain", owed ? `${count(proposals.included)} of ${count(owed)}` : "–", span),
+    figure("Blocks missed", owed ? count(proposals.missed) : "–", span, proposals.missed && "bad"));
 }
 
 // slotsShown returns a column for each of the last slots that fit, with or without a duty.

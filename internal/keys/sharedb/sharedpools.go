@@ -1,0 +1,32 @@
+package sharedb
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
+
+// SharedPools returns, by local id, the pools in which we hold a newest share together with each operator.
+func (c *Contents) SharedPools() map[cluster.OperatorID][]manifest.Digest {
+	ids, pools := c.LocalIDs(), map[cluster.OperatorID][]manifest.Digest{}
+	for _, v := range c.Validators {
+		newest := v.Newest()
+		for _, m := range newest.Members {
+			if id := ids[m.Identity]; newest.Share != nil && !slices.Contains(pools[id], newest.Pool) {
+				pools[id] = append(pools[id], newest.Pool)
+			}
+		}
+	}
+	return pools
+}
+
+// HasShareOf reports whether we hold a share of one of a pool's validators.
+func (c *Contents) HasShareOf(pool manifest.Digest) bool {
+	for _, v := range c.Validators {
+		if newest := v.Newest(); newest.Pool == pool && newest.Share != nil {
+			return true
+		}
+	}
+	return false
+}
