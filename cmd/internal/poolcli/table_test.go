@@ -119,6 +119,8 @@ type table struct {
 	words []string          // pairs of a word in capitals, and what it stands for
 	flags []string
 
+	spared        int32 // how many of a command's transactions pass before its interrupt
+	arrived       atomic.Int32
 	onTransaction atomic.Pointer[context.CancelFunc]
 }
 
@@ -181,7 +183,8 @@ func (t *table) withPool(use func(*coordinator.Pool)) {
 func (t *table) serve(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body) // the node refuses one that is cut short
 	r.Body = io.NopCloser(bytes.NewReader(body))
-	if interrupt := t.onTransaction.Load(); interrupt != nil && bytes.Contains(body, []byte("eth_sendRawTransaction")) {
+	isTransaction := bytes.Contains(body, []byte("eth_sendRawTransaction"))
+	if interrupt := t.onTransaction.Load(); interrupt != nil && isTransaction && t.arrived.Add(1) > t.spared {
 		defer (*interrupt)()
 	}
 	t.Ledger.Node(poolsNode).ServeHTTP(w, r)
@@ -216,6 +219,7 @@ func (t *table) run(line string, interrupts bool) (a answer) {
 	ctx, cancel := context.WithTimeout(t.T.Context(), longestCommand*slotsPerEpoch*t.Chain.SlotLength)
 	defer cancel()
 	if interrupts {
+		t.arrived.Store(0)
 		t.onTransaction.Store(&cancel)
 		defer t.onTransaction.Store(nil)
 	}

@@ -1,6 +1,7 @@
 package poolcli
 
 import (
+	"fmt"
 	"math/big"
 	"net/http"
 
@@ -110,6 +111,9 @@ var troubles = []trouble{
 	harmless(ofNode("already known", ledger.Fault{SaysKnown: ledger.KnownWords["nethermind"]})),
 	harmless(ofNode("lagging back end", ledger.Fault{BackEndLag: 2})),
 	harmless(ofNode("counts late", ledger.Fault{CountsLate: true})),
+	interruptedLater(1, ofNode("sound", ledger.Fault{})),
+	interruptedLater(1, ofNode("counts late", ledger.Fault{CountsLate: true})),
+	interruptedLater(2, ofNode("counts late", ledger.Fault{CountsLate: true})),
 	besideFallback(ofNode("hangs", ledger.Fault{Hangs: true})),
 	besideFallback(ofNode("behind", ledger.Fault{Lag: 5 * slotsPerEpoch})),
 	besideFallback(ofNode("full pool and no final block", ledger.Fault{PoolIsFull: true, NoFinal: true})),
@@ -136,5 +140,13 @@ func besideFallback(first trouble) trouble {
 	return harmless(trouble{name: first.name + ", beside a fallback", begin: func(t *table) func() {
 		heal, dropFlags := first.begin(t), t.addFlags("--execution", t.Pool.Node.URL)
 		return func() { heal(); dropFlags() }
+	}})
+}
+
+// interruptedLater lets some of each command's transactions pass before its interrupt.
+func interruptedLater(spared int32, other trouble) trouble {
+	return harmless(trouble{name: fmt.Sprintf("%s, at transaction %d", other.name, spared+1), begin: func(t *table) func() {
+		t.spared = spared
+		return other.begin(t)
 	}})
 }
