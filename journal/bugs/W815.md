@@ -6,7 +6,7 @@
 
 **Cause.** A validator that is listed only for the next epoch counted as fenced.
 
-**Fix.** Only those of this epoch's list count. The search for plans, and what may be signed, are as before.
+**Fix.** Only those of this epoch's list count. That alone turned the alarm into `duties_unknown`, since the engine took a wait with nobody fenced for a missing source. It now asks the recovery. The search for plans, and what may be signed, are as before.
 
 **Cost.** None.
 

@@ -65,7 +65,7 @@ func (e *Engine) State() State {
 		_, told = e.recovery.Until(s.Slot)
 		s.AwaitsNodes = s.Placed && !s.ClockWrong && s.Slot > s.StartSlot && !told
 		epoch := e.Chain.EpochOf(s.Slot)
-		sourceLate := e.recovery.WantsSource() && s.Fenced == 0 && s.Slot > e.Chain.FirstSlot(epoch)
+		sourceLate := e.recovery.LacksOnlySource() && s.Slot > e.Chain.FirstSlot(epoch)
 		attests := e.listed[dutyList{duty.KindAttestation, epoch}] && !sourceLate
 		serves := len(e.Cluster.Validators()) > 0
 		s.DutiesUnknown = serves && (!attests || !e.listed[dutyList{duty.KindProposal, epoch}])
