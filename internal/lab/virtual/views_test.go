@@ -233,6 +233,7 @@ var viewedFaults = []viewedFault{
 	{name: "a fork ahead", keys: "unknown_fork_epoch: 3", concerns: "fork_ahead", says: "Upgrade"},
 	{name: "a fork next", keys: "unknown_fork_epoch: 1", concerns: "!unknown_fork", says: "Upgrade"},
 	{name: "a fork now", keys: "unknown_fork_epoch: 1", at: 5.8, concerns: "!unknown_fork", says: "Upgrade"},
+	{name: "no block for epochs", keys: "empty_share: 1", at: 9.8, concerns: "!old_head execution_behind"},
 	{name: "no finality", keys: event("at: 0, do: no_finality"), at: 9.8, concerns: "no_finality"},
 
 	// The fence.
