@@ -45,15 +45,14 @@ func (e Endpoint) Mask(answer []byte) []byte { return e.at.mask(answer) }
 // ChainID returns the id of a network's execution chain, from the first node that is not on another network.
 // It needs no Require, and a node answers it before genesis too.
 func (c *Client) ChainID(ctx context.Context, network duty.Network) (uint64, error) {
-	failures := []error{errors.New("no beacon node gave the chain id")}
-	for _, n := range c.nodes() {
-		id, err := n.chainID(ctx, network)
-		if err == nil {
-			return id, nil
-		}
-		failures = append(failures, err)
+	patience := 4 * c.hedgeDelay() // the first node's word goes first, unless that node hangs
+	id, err := hedged(ctx, c.nodes(), c.hedgeDelay(), patience, func(ctx context.Context, n *node) (uint64, error) {
+		return n.chainID(ctx, network)
+	})
+	if err != nil {
+		return 0, errors.Join(errors.New("no beacon node gave the chain id"), err)
 	}
-	return 0, errors.Join(failures...)
+	return id, nil
 }
 
 func (n *node) chainID(ctx context.Context, network duty.Network) (uint64, error) {

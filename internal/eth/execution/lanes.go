@@ -96,7 +96,7 @@ func view[T any](ctx context.Context, c *Client, call anchor.Call, at Block, dec
 	if err != nil {
 		return none, c.failed("eth_call", err)
 	}
-	return value, nil
+	return value, c.checkState(ctx, at)
 }
 
 // Headers returns a lane's headers in the block of a tip's last record, up to that tip. With Body, it makes the

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -137,6 +138,12 @@ func call(r *request) (any, error) {
 	b, _, err := r.readAtBlock(&message)
 	if err != nil {
 		return nil, err
+	}
+	if old := r.view.fault.StateOf; 0 < old && old < b.number {
+		b = r.view.at(old)
+	}
+	if message.To == (duty.Address{}) && string(message.Data) == execution.NumberCode {
+		return data(binary.BigEndian.AppendUint64(make([]byte, 24), b.number)), nil
 	}
 	o := b.state.run(r.ledger.environment(b), message.Call())
 	return data(o.answer), o.failure
