@@ -12,6 +12,8 @@ Case: halted-key-old-members
 
 **Fix.** The command refuses a halt while a member answers with v0.2.0, unless 2f + 1 have upgraded or the guardian gives that member up with `--gone`. Afterwards it asks the members, and says that the key may still sign until 2f + 1 show a signing limit. The finding `key_halted` says who stops.
 
+At first it then said that the key misses its duties. A drawn upgrade showed the members of a dropped move signing on, with their execution nodes down. So it now speaks only for the members that the log names.
+
 Nothing can stop 2f + 1 silent members on v0.2.0.
 
 **Cost.** An outdated member of an accepted key holds the migration up.

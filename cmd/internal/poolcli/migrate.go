@@ -111,8 +111,8 @@ func (p openPool) sayMigrated(ctx context.Context, owned []tbls.PublicKey) error
 	}
 	for _, halt := range p.Halts(ctx) {
 		if len(halt.Unconfirmed) == 0 {
-			cli.Say(p.cmd, "Validator %v is HALTED, and misses its duties until `splitkey pool exit` has exited it. "+
-				"NEVER RUN ITS KEY elsewhere.", halt.Key)
+			cli.Say(p.cmd, "Validator %v is HALTED: the members that the log names have stopped. Any others that hold it may sign "+
+				"until they read the halt. NEVER RUN ITS KEY elsewhere, and exit it with `splitkey pool exit`.", halt.Key)
 			continue
 		}
 		var names []string

@@ -302,9 +302,9 @@ func (h *history) heal() {
 func (h *history) judge() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	halted := map[tbls.PublicKey]bool{}
+	halted, logged := map[tbls.PublicKey]bool{}, map[tbls.PublicKey]string{} // with one of its members
 	for v := range h.pool.State().Validators() {
-		halted[v.PublicKey] = v.Halted
+		halted[v.PublicKey], logged[v.PublicKey] = v.Halted, h.pool.State().Operators[v.Members()[0]].Name
 	}
 	failures := map[string]duty.Epoch{}
 	blame := func(v vote, what, excuse string) {
@@ -322,8 +322,9 @@ func (h *history) judge() {
 		if v.committee == 1 && h.votes[vote{v.validator, v.epoch, 0}] {
 			blame(v, "two committees", h.excuseOfOverlap(v))
 		}
-		if halted[h.Seen.Validators[v.validator].PublicKey] && v.epoch > h.openedIn {
-			isUnread := h.signsOn(v) && (h.confirmedIn == 0 || v.epoch <= h.confirmedIn)
+		if key := h.Seen.Validators[v.validator].PublicKey; halted[key] && v.epoch > h.openedIn {
+			hasConfirmed := h.confirmedIn != 0 && v.epoch > h.confirmedIn && slices.Contains(committees[v.committee], logged[key])
+			isUnread := h.signsOn(v) && !hasConfirmed
 			blame(v, "a halted key signs", map[bool]string{true: openUnreadHalt}[isUnread])
 		}
 	}

@@ -198,6 +198,7 @@ func (c *command) checkDraftedOpening(mandates []mandate.Mandate) error {
 type Halt struct {
 	Key tbls.PublicKey
 	// Unconfirmed is empty once 2f+1 members have stopped for good. Until then it has those that have not said so.
+	// It says nothing of holders that the log does not name.
 	Unconfirmed []cluster.OperatorID
 }
 
