@@ -138,6 +138,18 @@ func TestScriptAPoolBearsARestartBesideADeadMemberBeforeItMigrates(t *testing.T)
 
 // Those programs cannot see a move on the lane, so whatever they sign, others may have signed too.
 func TestScriptImagesOfTheSecondReleaseSignNothingOnceThePoolMigrates(t *testing.T) {
+	restoreImagesAfterTheMigration(t, "dave")
+}
+
+func TestScriptAPoolsImagesThatNobodyAnswersSignNothingOnceItMigrates(t *testing.T) {
+	if !*longMigration {
+		t.Skip("skipped: `make migration` runs this")
+	}
+	known.Bug(t, "S545", `the images have signed for \d+ keys`)
+	restoreImagesAfterTheMigration(t, "dave", "erin")
+}
+
+func restoreImagesAfterTheMigration(t *testing.T, dead ...string) {
 	second, witnesses := released.Commits[1], released.Operators[:3]
 	f := newFleet(t, second)
 	for _, name := range witnesses {
@@ -150,7 +162,7 @@ func TestScriptImagesOfTheSecondReleaseSignNothingOnceThePoolMigrates(t *testing
 	f.follow(prepareStep)
 	f.follow(migrateStep)
 
-	f.kill("alice", "bob", "carol", "dave")
+	f.kill(slices.Concat(witnesses, dead)...)
 	for _, name := range witnesses {
 		f.ok(os.RemoveAll(f.path(name)))
 		f.ok(os.Rename(f.path(name+".image"), f.path(name)))

@@ -12,7 +12,7 @@ Case: old-program-after-migration
 
 **Fix.** The migration leaves a dead end on the lane, which upgraded operators show to v0.2.0: see [the decision](../decisions/epilogue.md).
 
-No fix exists for images that no upgraded operator answers in the 0.3 s that v0.2.0 waits, as when they know only each other. All that they then hear is what they would hear after a power cut, and their program cannot be changed.
+Images that no upgraded operator answers, in the 0.3 s that v0.2.0 waits, are [S545](S545.md).
 
 **Cost.** One more record for each migration. A pool that v0.3.0 has migrated must run `pool migrate` again, with the guardian of that time and 2f + 1 of its witnesses.
 

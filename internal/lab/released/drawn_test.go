@@ -21,6 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -49,8 +50,30 @@ const (
 func TestDrawnUpgrades(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*upgrades; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { runUpgrade(t, seed) }) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { runUpgrade(t, seed, (*history).draw) }) })
 	}
+}
+
+func TestAHaltThatTheMembersCannotReadStopsTheirKey(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S544", "the halted key has landed [1-9] votes")
+	synctest.Test(t, func(t *testing.T) {
+		runUpgrade(t, 0, func(h *history) {
+			log := h.oldLog()
+			log.admitSecondCommittee()
+			log.moveImportedKey()
+			h.setNodes(everybody, true, 0, 1)
+			h.start(everybody...)
+			time.Sleep(4 * epoch)
+			h.setNodes(committees[1], false, 1)
+			h.migrateAnyhow(true)
+			for i, votes := range h.votesIn(4) {
+				if v := h.pool.State().Validator(manifest.ImportID(h.Seen.Validators[i].PublicKey)); v != nil && v.Halted && votes > 0 {
+					h.Errorf("the halted key has landed %d votes", votes)
+				}
+			}
+		})
+	})
 }
 
 type history struct {
@@ -67,7 +90,7 @@ type history struct {
 	secondWasAway                   bool // at the migration
 }
 
-func runUpgrade(t *testing.T, seed uint64) {
+func runUpgrade(t *testing.T, seed uint64, play func(*history)) {
 	ctx, cancel := context.WithCancel(t.Context())
 	h := &history{fleet: newFleet(ctx, t), Rand: rand.New(rand.NewPCG(seed, 0)), cases: map[string]bool{}}
 	defer func() {
@@ -83,6 +106,10 @@ func runUpgrade(t *testing.T, seed uint64) {
 		}
 	}()
 	h.begin()
+	play(h)
+}
+
+func (h *history) draw() {
 	h.upgrade()
 	for range 4 + h.IntN(6) {
 		h.act()
@@ -91,7 +118,7 @@ func runUpgrade(t *testing.T, seed uint64) {
 	h.heal()
 	h.judge()
 	for _, name := range slices.Sorted(maps.Keys(h.cases)) {
-		t.Log("case:", name)
+		h.Log("case:", name)
 	}
 }
 
