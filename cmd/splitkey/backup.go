@@ -3,12 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
-	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -27,7 +25,7 @@ The operator may be running. FILE is encrypted with the vault's password, which 
 Settings that only flags or variables give are not in it.
 After each change of its shares, the operator's status asks for a backup until this command has run.
 FILE is replaced only if it is an earlier backup of this operator: one with a share that keys.vault lacks is kept.
-So is one with an erased share, while the running operator has validators that cannot sign.
+So is one with an erased share, while the running operator has validators that cannot sign, or a peer that lacks shares.
 "splitkey restore" makes an operator's folder from FILE.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -52,7 +50,7 @@ So is one with an erased share, while the running operator has validators that c
 			advice := "Move it off this machine. Destroy older backups only once the running operator has caught up, " +
 				"and its status warns of neither uncleared nor lacking_shares: a restored folder cannot tell what it lacks."
 			if inOutage {
-				advice = "Some validators cannot sign, so KEEP YOUR OTHER BACKUPS until they do: their shares may be needed."
+				advice = "Some validators cannot sign, or a peer lacks shares, so KEEP YOUR OTHER BACKUPS until that ends: their shares may be needed."
 			}
 			if copied.Lacking > 0 {
 				advice = fmt.Sprintf("It lacks the shares of %s, so KEEP YOUR OTHER BACKUPS: one may have them.",
@@ -78,8 +76,6 @@ func (o *options) inOutage(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	status, err := client.Status(ctx)
-	return err != nil || slices.ContainsFunc(status.Problems, func(c monitor.Concern) bool {
-		return slices.Contains([]monitor.ConcernName{"validators_stopped", "no_links", "alone"}, c.Name)
-	})
+	overview, err := client.Overview(ctx)
+	return err != nil || overview.MayLackAThreshold()
 }

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"bytes"
 	"hash/crc32"
 	"io"
 	"slices"
@@ -36,10 +37,19 @@ func (p *Paged) Damaged() bool {
 		return false // the next save is a whole one
 	}
 	f, err := p.vault.fs.Edit(p.vault.name)
-	if err != nil {
-		return false
+	if err != nil { // as for a file with a second name
+		whole, err := p.vault.fs.ReadFile(p.vault.name)
+		return err == nil && p.isDamaged(bytes.NewReader(whole))
 	}
 	defer f.Close() //nolint:errcheck // nothing was written
+	return p.isDamaged(f)
+}
+
+func (p *Paged) isDamaged(f io.ReaderAt) bool {
+	beginning := make([]byte, pageSize)
+	if n, _ := f.ReadAt(beginning, 0); !firstLine.Match(beginning[:n]) {
+		return true
+	}
 	isAsSaved := func(page uint32) bool { return slices.Equal(sumsOf(readPage(f, page)), p.sums[page:page+1]) }
 	_, marksAChange := p.open(readPage(f, markPage), markPart, markPage)
 	isOurs := isAsSaved(markPage) || isAsSaved(headerPage) && !marksAChange

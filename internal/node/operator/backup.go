@@ -158,7 +158,7 @@ func checkReplaceable(
 			"Keep it, and restore it if this operator is back from an old disk", sharedb.File)
 	}
 	if keepsErased && present.HasErasedAnyOf(other) {
-		return errors.New("it has erased shares, which may yet be needed while some validators cannot sign. Keep it until they do")
+		return errors.New("it has erased shares, which may yet be needed while some validators cannot sign or a peer lacks shares. Keep it until that ends")
 	}
 	return nil
 }

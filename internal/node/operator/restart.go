@@ -71,7 +71,8 @@ func (o *operator) checkFiles() error {
 	if disk.Exposed(keys) {
 		return fmt.Errorf("%s: %w", keys, vault.ErrExposed)
 	}
-	return cmp.Or(disk.CheckReplaceable(keys), disk.CheckReplaceable(filepath.Join(o.dir, DataDir, slashing.File)))
+	_, noData := disk.ReadOnly(filepath.Join(o.dir, DataDir))
+	return cmp.Or(noData, disk.CheckReplaceable(keys), disk.CheckReplaceable(filepath.Join(o.dir, DataDir, slashing.File)))
 }
 
 func (o *operator) checkDeadlines(next Config) error {
