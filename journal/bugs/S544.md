@@ -12,6 +12,8 @@ Case: halted-key-old-members
 
 **Fix.** None. The command says that the key may still sign ([W531](W531.md)). v0.2.0 cannot be changed. An upgraded member cannot tell this from any other outage of its node, so the only rule would stop every unmigrated committee whose execution nodes are down. We did not try that.
 
+Left to try: where the log has lost a move and nobody shows it, the opening is what lets the restored members sign again. `pool migrate` could doubt each key that votes on the chain while its logged members have not passed their start check.
+
 **Cost.** None.
 
 **Test.** Marked as expected to fail: `TestAHaltThatTheMembersCannotReadStopsTheirKey`. `make upgrade-histories` counts these cases.

@@ -33,7 +33,8 @@ func FetchOldLog(c *Conn, definition manifest.PoolDefinition, have []poollog.Dec
 		return entries, err
 	}
 	// The operator's copy ends where ours does, or before, or has forked from ours. Only a fork is worth the whole log.
-	if first, err := fetchPage(c, headOf(definition.ID(), have[:len(have)-1]), work); err != nil || follows(first, have[:len(have)-1], definition.ID()) {
+	last := len(have) - 1
+	if first, err := fetchPage(c, headOf(definition.ID(), have[:last]), work); err != nil || len(first) > 0 && first[0].Digest() == have[last].Digest() {
 		return have, err
 	}
 	return fetchAfter(c, definition.ID(), nil, work)

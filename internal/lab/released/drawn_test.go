@@ -347,7 +347,7 @@ func (h *history) judge() {
 			h.cases["a key votes in the end"] = true
 		}
 		if v.committee == 1 && h.votes[vote{v.validator, v.epoch, 0}] {
-			blame(v, "two committees", h.excuseOfOverlap(v))
+			blame(v, "two committees", h.excuseOfOverlap(v, slices.Contains(committees[0], logged[h.Seen.Validators[v.validator].PublicKey])))
 		}
 		if key := h.Seen.Validators[v.validator].PublicKey; halted[key] && v.epoch > h.openedIn {
 			hasConfirmed := h.confirmedIn != 0 && v.epoch > h.confirmedIn && slices.Contains(committees[v.committee], logged[key])
@@ -360,12 +360,12 @@ func (h *history) judge() {
 	}
 }
 
-func (h *history) excuseOfOverlap(second vote) string {
+func (h *history) excuseOfOverlap(second vote, isUnlogged bool) string {
 	first := vote{second.validator, second.epoch, 0}
 	switch {
 	case h.freshImageIn != 0 && h.freshImageIn <= second.epoch && (h.openedIn == 0 || h.signsOn(first) || h.signsOn(second)):
 		return openFreshImage
-	case h.branches > 0 && h.secondWasAway && h.openedIn != 0 && second.epoch+1 >= h.openedIn && h.signsOn(second):
+	case isUnlogged && h.secondWasAway && h.openedIn != 0 && second.epoch+1 >= h.openedIn && h.signsOn(second):
 		return openUnseenBranch
 	}
 	return ""

@@ -2,9 +2,11 @@ package logkeeper
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -101,5 +103,18 @@ func TestABodyIsSavedOnceHoweverOftenItIsRepeated(t *testing.T) {
 			w.Errorf("the file has grown by %d bytes, for one new body of %d", grown, len(void.Body))
 		}
 		w.expectStored(k)
+	})
+}
+
+func TestACopyWithOnlyAnotherLastEntryFindsTheOpening(t *testing.T) {
+	runMigrating(t, func(w migrating) {
+		vouch := func(epoch duty.Epoch) poollog.Order { return poollog.Order{Vouch: &poollog.Vouch{Epoch: epoch}} }
+		forked := append(slices.Clip(w.old.Entries), oldlog.Decide(w.old.State, poollog.Change{Mandate: oldlog.Mandate(w.old.State, vouch(1))}))
+		w.old.Order(vouch(2))
+		w.open()
+		w.upgrade(w.old.Entries, 1)
+		if k := w.upgrade(forked, 5); !k.Head(w.State.Pool).Opened {
+			w.Errorf("it has not read the opening: %+v", k.Health())
+		}
 	})
 }
