@@ -211,7 +211,12 @@ A file is stale once another mandate has entered the log since its draft. Then r
 func (p openPool) apply(ctx context.Context, file *mandatefile.File) error {
 	mandates := file.Mandates
 	if len(mandates[0].TopUp) > 0 {
-		return p.reportTopUps(p.ApplyTopUps(ctx, file))
+		deposits, outcome, err := p.ApplyTopUps(ctx, file)
+		if err == nil && outcome == nil {
+			cli.Return(p.cmd, outcomeResult{})
+			cli.Say(p.cmd, "The log has the top-up. To get the deposits, run `splitkey pool top-up` again. It needs no guardian now.")
+		}
+		return p.reportTopUps(deposits, outcome, err)
 	}
 	if err := p.Apply(ctx, file); err != nil {
 		return err

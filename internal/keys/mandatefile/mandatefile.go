@@ -32,10 +32,12 @@ type File struct {
 	Notices []Sealed `codec:"4,sealed_notices"`
 	// Exits says what becomes of signed exits. It is nil for other orders, and in a draft of v0.3.0.
 	Exits *ExitUse `codec:"100,exits"`
-	// Discarded has a validator id of each plan that `pool discard` gives up along with the mandates.
+	// Discarded has a validator id of each plan that `pool discard` gives up along with the mandates, or else a zero.
 	Discarded []manifest.Digest `codec:"101,discarded_plans"`
 	// RevokesSome says that a revocation is meant to leave other delegations in force.
 	RevokesSome bool `codec:"102,revokes_some"`
+	// WholeTopUp says that the mandates name all validators of a top-up. They leave out those that the log allows already.
+	WholeTopUp bool `codec:"103,whole_top_up"`
 	// DeadEnd comes with an opening. The guardian signs it too, and `pool apply` puts it into the epilogue.
 	DeadEnd *poollog.Decided `codec:"110,dead_end"`
 	Unknown codec.Unknown

@@ -28,6 +28,9 @@ func (p *Pool) Apply(ctx context.Context, signed *mandatefile.File) error {
 	if errors.Is(err, poolstate.ErrStale) { // another run may just have sent the same file
 		err = c.enactRest(signed)
 	}
+	if err == nil && len(signed.Discarded) > 0 && len(c.enacted) > 0 {
+		err = c.noteDiscard()
+	}
 	if err == nil {
 		err = c.dropPlansOf(signed.Discarded)
 	}
@@ -82,8 +85,9 @@ func (p *Pool) withoutGuardian() *Pool {
 }
 
 // ApplyTopUps is Apply for the mandates of TopUp, and then does the rest of that.
+// If the file may lack some of that top-up's validators, it writes nothing, and the outcome is nil.
 func (p *Pool) ApplyTopUps(ctx context.Context, signed *mandatefile.File) ([]deposit.Data, *report.Outcome, error) {
-	if err := p.Apply(ctx, signed); err != nil {
+	if err := p.Apply(ctx, signed); err != nil || !signed.WholeTopUp {
 		return nil, nil, err
 	}
 	var keys []tbls.PublicKey

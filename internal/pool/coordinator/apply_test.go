@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/settings"
 )
@@ -88,5 +89,22 @@ func TestABarAdoptsNoDelegatedKeysOrder(t *testing.T) {
 		w.createBatch("a", 1)
 		w.equal("made beside our own", w.done(w.pool.Create(ctx)).Done, 0)
 		w.equal("deposits", len(w.deposits("pool")), 4)
+	})
+}
+
+// The draft lacks the first validator, whose top-up the log allows from an earlier time.
+func TestApplyWritesNoPartOfATopUp(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		ctx, made := w.Context(), w.create(four, four)
+		for _, c := range made {
+			w.onChain[c.PublicKey] = beacon.ValidatorState{Status: "active_ongoing", Credentials: c.Credentials}
+		}
+		w.ok(lastError(w.pool.TopUp(ctx, []tbls.PublicKey{made[0].PublicKey}, deposit.GweiPerEther)))
+		w.reopen(folder.TopUpsDir)
+		w.sendGuardianAway()
+		w.ok(lastError(w.pool.ApplyTopUps(ctx, w.signOffline(lastError(w.pool.TopUp(ctx, nil, deposit.GweiPerEther))))))
+		signed, outcome, err := w.pool.TopUp(ctx, nil, deposit.GweiPerEther)
+		w.done(outcome, err)
+		w.equal("deposits", len(signed), 2)
 	})
 }

@@ -91,10 +91,21 @@ func (p *Pool) wholeBatch(name string) ([]NewValidator, error) {
 // everOrdered returns a batch's validators as their last mandates have them. A name is free again once the log has none
 // of its validators, so the mandates from before that do not count.
 func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
+	notes, err := p.notes()
+	if err != nil {
+		return nil, err
+	}
 	places := map[manifest.Digest]int{}
 	for event, err := range p.Events() {
 		if err != nil {
 			return nil, err
+		}
+		if notes.Ordered(discardAfter(event.After.Records)) {
+			for i, v := range all {
+				if event.After.Validator(v.ID) == nil {
+					all[i].isDropped, all[i].isGivenUp = false, true
+				}
+			}
 		}
 		if event.Void != nil {
 			continue

@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -243,4 +244,30 @@ func TestAReplacementTakesANewKeyWhoseLeaverNeverConfirmed(t *testing.T) {
 		w.equal("reshared", w.done(w.pool.Replace(w.Context(), 4)).Done, 1)
 		w.createBatch("a", 1)
 	})
+}
+
+func TestADiscardGivesUpWhatABarHasDropped(t *testing.T) {
+	t.Parallel()
+	for _, byDraft := range []bool{false, true} {
+		t.Run(fmt.Sprint("by draft ", byDraft), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				ctx := w.Context()
+				w.delegate(delegation(9, 0))
+				w.ok(w.pool.Plan([][]id{four, {1, 2, 3, 5}}, planner.ValidatorOptions{Batch: "a"}))
+				w.at("sending", 1, w.nodes[4].kill)
+				must(w.pool.Create(ctx))
+				w.reopen()
+				w.ok(w.pool.Bar(ctx, []id{4}))
+				if w.sendGuardianAway(); byDraft {
+					w.ok(w.pool.Apply(ctx, w.signOffline(errorOf(w.pool.Refresh(ctx, nil)))))
+					w.ok(w.pool.Apply(ctx, w.signOffline(errorOf(w.pool.Discard(ctx)))))
+				} else {
+					must(w.pool.Discard(ctx))
+				}
+				w.reopen(folder.StoreFile)
+				w.refused("has given up 1 of the 2", lastError(w.pool.CreateBatch(ctx, "a")))
+				w.equal("deposits", len(w.deposits("pool")), 1)
+			})
+		})
+	}
 }

@@ -226,8 +226,14 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 		count = max(count, len(open)+len(givenUp))
 		return []mandate.Order{{Withdraw: validatorIDsOf(open)}, {GiveUp: validatorIDsOf(givenUp)}}, nil
 	})
-	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned && len(planned) > 0 {
-		unsigned.File.Discarded = []manifest.Digest{planned[0].ValidatorID}
+	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
+		unsigned.File.Discarded = make([]manifest.Digest, 1)
+		if len(planned) > 0 {
+			unsigned.File.Discarded[0] = planned[0].ValidatorID
+		}
+	}
+	if err == nil {
+		err = c.noteDiscard()
 	}
 	if err != nil {
 		return 0, err

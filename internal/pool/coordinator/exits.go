@@ -134,6 +134,7 @@ func (c *command) exitTerms(validators []*validator, firstIndex *duty.ValidatorI
 // mandateExits has the guardian, or else the folder's delegated key, mandate the exits of some validators.
 // The log counts each exit of a delegated key, so that key orders only those that can be signed now.
 func (c *command) mandateExits(validators []*validator, terms exitTerms) ([]mandate.Mandate, error) {
+	all := validators
 	if c.usableDelegation() != nil {
 		validators = filter(validators, func(v *validator) bool {
 			_, hasIndex := terms.states[v.PublicKey]
@@ -141,6 +142,10 @@ func (c *command) mandateExits(validators []*validator, terms exitTerms) ([]mand
 		})
 	}
 	file, err := c.draft(c.exitOrder(validators))
+	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned && len(validators) < len(all) {
+		whole, undrafted := c.State().Draft(time.Now(), c.exitOrder(all)) // the others may have an index once the guardian has signed
+		unsigned.File.Mandates, err = whole, cmp.Or(undrafted, err)
+	}
 	if err != nil || file == nil {
 		return nil, err
 	}

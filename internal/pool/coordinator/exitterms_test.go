@@ -39,3 +39,13 @@ func TestExitsAreDraftedInTheOrderOfTheirKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestADraftBeyondTheDelegationHasEveryExit(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four, four, four)
+		w.delegate(delegation(0, 1))
+		keys := must(w.pool.ExitableKeys(w.Context()))
+		w.pool.Beacon = w.nodeKnowing(keys[:2]...)
+		w.equal("drafted exits", len(w.signOffline(lastError(w.pool.SignExits(w.Context(), keys))).Mandates[0].Exit.Validators), 3)
+	})
+}

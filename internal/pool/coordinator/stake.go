@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -52,6 +53,9 @@ func (p *Pool) topUp(
 		repeated = repeated || sent == nil && len(lacking) < len(topUps.Orders)
 		return []mandate.Order{{TopUp: lacking}}, nil
 	})
+	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
+		unsigned.File.WholeTopUp = !slices.ContainsFunc(topUps.Orders, p.State().AllowsTopUp)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

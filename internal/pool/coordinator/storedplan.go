@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -62,4 +64,18 @@ func (c *command) dropPlansOf(validatorIDs []manifest.Digest) error {
 		return nil
 	}
 	return c.folder.DropPlan()
+}
+
+// noteDiscard gives up each key that the log has dropped so far. No mandate can say that, since the log no longer has them.
+func (c *command) noteDiscard() error {
+	notes, err := c.notes()
+	if err != nil {
+		return err
+	}
+	return notes.AddOrders([]manifest.Digest{discardAfter(c.State().Records)})
+}
+
+// discardAfter stands, among the folder's orders, for a discard when the log had so many records.
+func discardAfter(records uint64) manifest.Digest {
+	return sha256.Sum256(fmt.Appendf(nil, "splitkey discard %d", records))
 }

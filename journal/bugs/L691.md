@@ -1,0 +1,17 @@
+# L691: a batch's repeat made validators that had been discarded
+
+**Status.** Fixed.
+
+Case: discarded-batch-is-ordered-again
+
+**Found by.** A tester.
+
+**How it showed.** After a bar and `pool discard`, `pool create --batch` made the four discarded keys, with new deposits. It was in no release.
+
+**Cause.** The fix of [W672](W672.md) orders again what the log has dropped. A discard of such keys takes no mandate, and left no trace.
+
+**Fix.** A discard notes the log's length among the folder's orders, in its own file and in the store. Each key that was dropped by then is given up. A folder that shares neither does not learn of it, so discard in the folder that ordered the batch.
+
+**Cost.** None.
+
+**Test.** `TestADiscardGivesUpWhatABarHasDropped`.
