@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
@@ -49,5 +50,26 @@ func TestWhatShowsAKeyOfTheOldLogInRecentUse(t *testing.T) {
 		if guard.SetView(tidewell, shared); guard.Cleared(queued) != c.want {
 			t.Errorf("%s: the views pass it: %v", name, !c.want)
 		}
+	}
+}
+
+// The disk has planned in every epoch since it got the share, so it is no restored image.
+func TestAQueuedKeyWithACommitteeOfItsOwnPassesOnADiskThatNeverRested(t *testing.T) {
+	known.Bug(t, "M547", "the views do not pass the queued key")
+	store := openStore(t, memdisk.New())
+	guard := slashing.NewGuard(store, decimalChain)
+	guard.SetView(tidewell, shared)
+	active := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: members, PublicKey: tbls.PublicKey{1}}
+	queued := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: []cluster.OperatorID{1, 2, 3, 5}, PublicKey: tbls.PublicKey{2}}
+	store.NoteNewShare(queued.PublicKey, 0)
+	for source := range duty.Epoch(5) {
+		if !guard.WritePlan(active, slashing.Plan{Slot: duty.Slot(10*source + 13), Source: source}) {
+			t.Fatal("the plan was refused")
+		}
+	}
+	guard.Close()
+	guard.NoteStart(5, []*cluster.Validator{queued, active})
+	if guard.SetView(tidewell, shared); !guard.Cleared(queued) {
+		t.Error("the views do not pass the queued key")
 	}
 }
