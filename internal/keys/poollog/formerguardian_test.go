@@ -33,3 +33,24 @@ func TestAFormerGuardianAloneCannotBarTheMigration(t *testing.T) {
 		t.Errorf("the true opening is barred: %v", verdict)
 	}
 }
+
+// The pool has named a guardian, and never confirmed it. That guardian claims a log in which it took over.
+func TestAGuardianThatNeverTookOverCannotBarTheMigration(t *testing.T) {
+	known.Bug(t, "X941", "the true opening is barred")
+	first := firstBranch()
+	claimed := first.withGuardian(1)
+	named := first.with(claimed.log.Entries[len(claimed.log.Entries)-2])
+
+	undisturbed := named.log.Lane()
+	if verdict := undisturbed.Land(named.opening()); !undisturbed.State.Opened {
+		t.Fatalf("the opening does not count even by itself: %v", verdict)
+	}
+
+	pool := named.log.Lane()
+	if verdict := pool.Land(claimed.opening(func(o *mandate.OpenLane) { o.End = manifest.Digest{1} })); pool.State.Opened {
+		t.Fatalf("the named guardian has opened the lane: %v", verdict)
+	}
+	if verdict := pool.Land(named.opening()); !pool.State.Opened {
+		t.Errorf("the true opening is barred: %v", verdict)
+	}
+}
