@@ -47,7 +47,12 @@ func (n preparedNode) expect(slots float64, want recipients) {
 // followPrepared follows validators whose fee recipient is 1 in epoch 0, and 2 later. Only validator 1 has duties.
 func followPrepared(r *rig, indices ...duty.ValidatorIndex) preparedNode {
 	n := preparedNode{r.fakeNode, recipients{}}
-	r.client.nodes()[0].http.Transport = n
+	followThrough(r, n, indices...)
+	return n
+}
+
+func followThrough(r *rig, node http.RoundTripper, indices ...duty.ValidatorIndex) {
+	r.client.nodes()[0].http.Transport = node
 	policies := []duty.PolicyChange{
 		{Policy: duty.Policy{FeeRecipient: duty.Address{1}}}, {From: 1, Policy: duty.Policy{FeeRecipient: duty.Address{2}}},
 	}
@@ -57,7 +62,6 @@ func followPrepared(r *rig, indices ...duty.ValidatorIndex) preparedNode {
 	}
 	r.client.SetValidators(followed)
 	r.follow()
-	return n
 }
 
 func TestNoNodeHearsOfAValidatorWhoseDepositMayNotBeFinal(t *testing.T) {
