@@ -306,4 +306,6 @@ func (w *world) checkUnderHistory(old *sharing, epoch, source duty.Epoch, histor
 
 func (*beaconNode) PQRegistrations(context.Context) ([]beacon.PQRegistration, error) { return nil, nil }
 
-func (*beaconNode) QueuedDeposits(context.Context) (map[tbls.PublicKey]bool, error) { return nil, nil }
+func (*beaconNode) SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error) {
+	return nil, nil
+}

@@ -29,8 +29,9 @@ type Worker struct {
 
 // Do is a Work. While the chain does not finalise, a job waits with the folder closed, and then goes on from the log.
 func (w Worker) Do(ctx context.Context, order Order, progress func(string)) (any, []tbls.PublicKey, error) {
+	var pausedAt uint64
 	for {
-		result, keys, err := w.try(ctx, order, progress)
+		result, keys, err := w.try(ctx, order, &pausedAt, progress)
 		if !errors.Is(err, sender.ErrNoFinality) {
 			return result, keys, err
 		}
@@ -44,7 +45,8 @@ func (w Worker) Do(ctx context.Context, order Order, progress func(string)) (any
 // stallPause is the time between two tries of a job that waits for finality.
 const stallPause = time.Minute
 
-func (w Worker) try(ctx context.Context, order Order, progress func(string)) (_ any, _ []tbls.PublicKey, err error) {
+// try keeps pausedAt for the next try: see coordinator.Request.
+func (w Worker) try(ctx context.Context, order Order, pausedAt *uint64, progress func(string)) (_ any, _ []tbls.PublicKey, err error) {
 	progress("waiting for the auto-replacer")
 	if err := w.Turns.Take(ctx); err != nil {
 		return nil, nil, err
@@ -65,13 +67,14 @@ func (w Worker) try(ctx context.Context, order Order, progress func(string)) (_ 
 	p.Unattended = true
 	p.Progress = func(step string, _, _ int) { progress(step) }
 	if order.Create != nil {
-		return create(ctx, p, order.Name, order.Create)
+		defer func() { *pausedAt = cmp.Or(*pausedAt, p.State().Records) }()
+		return create(ctx, p, order.Name, order.Create, *pausedAt)
 	}
 	return w.exit(ctx, p, order.Exit)
 }
 
-func create(ctx context.Context, p *coordinator.Pool, name string, r *CreateRequest) (_ any, keys []tbls.PublicKey, _ error) {
-	request := coordinator.Request{Name: name, Count: r.Count, Size: r.Size}
+func create(ctx context.Context, p *coordinator.Pool, name string, r *CreateRequest, pausedAt uint64) (_ any, keys []tbls.PublicKey, _ error) {
+	request := coordinator.Request{Name: name, Count: r.Count, Size: r.Size, PausedAt: pausedAt}
 	request.Compounding, request.Gwei, request.Graffiti, request.Customer = r.Compounding, r.Gwei, r.Graffiti, r.Customer
 	if r.Withdrawal != nil {
 		request.Withdrawal = *r.Withdrawal

@@ -271,3 +271,26 @@ func TestADiscardGivesUpWhatABarHasDropped(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherFoldersDiscardEndsAnInterruptedPlan(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.plan(four, four)
+		w.killedAt("dealing", 1, func(ctx context.Context) { _, _ = w.pool.Create(ctx) })
+		w.equal("discarded", must(w.open(w.copyFolder("other", folder.KeyFile)).Discard(w.Context())), 2)
+		w.equal("made", w.done(w.pool.Create(w.Context())).Done, 0)
+	})
+}
+
+func TestADiscardEndsAPausedJob(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.delegate(delegation(9, 0))
+		job := coordinator.Request{Name: "job", Count: 2}
+		w.cutAt("open", nil, func() { _ = lastError(w.pool.CreateOnce(w.Context(), job)) })
+		job.PausedAt = w.pool.State().Records
+		w.reopen()
+		must(w.pool.Discard(w.Context()))
+		w.sendGuardianAway()
+		w.refused("has given up its validators", lastError(w.pool.CreateOnce(w.Context(), job)))
+		w.createOnce("job", 2)
+	})
+}

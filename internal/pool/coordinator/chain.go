@@ -24,7 +24,7 @@ type Beacon interface {
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 	Accounts(context.Context, []duty.ValidatorIndex, ...beacon.ValidatorStatus) ([]beacon.Account, error)
 	Withdrawn(context.Context, []tbls.PublicKey) ([]tbls.PublicKey, error)
-	QueuedDeposits(context.Context) (map[tbls.PublicKey]bool, error)
+	SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error)
 	PQRegistrations(context.Context) ([]beacon.PQRegistration, error)
 }
 

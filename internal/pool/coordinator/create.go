@@ -77,7 +77,10 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 	if err := p.noteCustomer(options.Customer, validatorIDs); err != nil {
 		return err
 	}
-	return p.folder.SavePlan(order, len(options.Committee) > 0)
+	if err := p.folder.SavePlan(order, len(options.Committee) > 0); err != nil {
+		return err
+	}
+	return p.folder.NotePlanStands(p.State().LastMandate)
 }
 
 // EarlierDeposits returns the path of the latest file of deposits from before the last command, or "".

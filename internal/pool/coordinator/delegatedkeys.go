@@ -155,6 +155,8 @@ type Request struct {
 	Count int
 	Size  int // of the committees; zero for the least that the delegation allows
 	planner.ValidatorOptions
+	// PausedAt is the log's length when a try of the same job gave the folder up, or zero. A discard since then ends the job.
+	PausedAt uint64
 }
 
 // text has all that a request asks for. The notes of orders cover it, so that a name that is used again with other terms
@@ -211,6 +213,9 @@ func (c *command) planRequest(r Request) ([]mandate.Order, error) {
 	}
 	if ids = filter(ids, func(id manifest.Digest) bool { return c.State().Validator(id) == nil }); len(ids) == 0 {
 		return nil, nil
+	}
+	if err := c.checkNoDiscardSince(r.PausedAt); err != nil {
+		return nil, err
 	}
 	within, options, err := c.WithinDelegation(len(ids), r.ValidatorOptions)
 	if err == nil {

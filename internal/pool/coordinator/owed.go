@@ -83,7 +83,7 @@ func (c *command) unstaked(validators []*validator) ([]*validator, error) {
 	if err != nil || len(validators) == 0 {
 		return validators, err
 	}
-	queued, err := c.Beacon.QueuedDeposits(c.ctx)
+	queued, err := c.Beacon.SignedDeposits(c.ctx, keysOf(validators), c.Definition().Network.GenesisForkVersion)
 	if err != nil {
 		return validators, err
 	}

@@ -32,7 +32,7 @@ func (r sparseNode) Validators(context.Context, []tbls.PublicKey) (map[tbls.Publ
 	return maps.Clone(r.known), nil
 }
 
-func (r sparseNode) QueuedDeposits(context.Context) (map[tbls.PublicKey]bool, error) {
+func (r sparseNode) SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error) {
 	return r.queued, r.noQueue
 }
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -23,12 +24,12 @@ func (c *command) dropPlanIfMade(stored []mandate.NewKey) error {
 	case len(stored) == 0 || slices.ContainsFunc(stored, isUnlogged):
 		return nil
 	case slices.ContainsFunc(stored, isOpen):
-		return c.folder.NotePlanLogged(c.FinalState().LastMandate)
+		return c.folder.NotePlanStands(c.FinalState().LastMandate)
 	}
 	return c.folder.DropPlan()
 }
 
-// dropDiscardedPlan removes a mandated plan of which another folder's `pool discard` has withdrawn keys since.
+// dropDiscardedPlan removes a plan of which another folder's `pool discard` has withdrawn keys since.
 func (c *command) dropDiscardedPlan() error {
 	lost := map[manifest.Digest]bool{}
 	for _, key := range c.planned {
@@ -78,4 +79,15 @@ func (c *command) noteDiscard() error {
 // discardAfter stands, among the folder's orders, for a discard when the log had so many records.
 func discardAfter(records uint64) manifest.Digest {
 	return sha256.Sum256(fmt.Appendf(nil, "splitkey discard %d", records))
+}
+
+// checkNoDiscardSince takes a length of the log, or zero for no check.
+func (c *command) checkNoDiscardSince(records uint64) error {
+	notes, err := c.notes()
+	for ; err == nil && records > 0 && records < c.State().Records; records++ {
+		if notes.Ordered(discardAfter(records + 1)) {
+			return errors.New("`splitkey pool discard` has given up its validators: a repeat of the request orders them again")
+		}
+	}
+	return err
 }

@@ -266,4 +266,6 @@ func (w *world) Withdrawn(_ context.Context, keys []tbls.PublicKey) ([]tbls.Publ
 
 func (*world) PQRegistrations(context.Context) ([]beacon.PQRegistration, error) { return nil, nil }
 
-func (*world) QueuedDeposits(context.Context) (map[tbls.PublicKey]bool, error) { return nil, nil }
+func (*world) SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error) {
+	return nil, nil
+}

@@ -16,7 +16,7 @@ var planFormat = codec.Define[plan]("lane plan", 1) // in `pool.db`; signed
 // plan is an order for new validators that has no mandate yet. Only the store has it.
 type plan struct {
 	Order mandate.Create `codec:"1,order"` // what the guardian is to sign
-	// LoggedBy is the log's last mandate at a time when the log had all of the plan's keys, or zero.
+	// LoggedBy is the log's last mandate at a time when the plan was not discarded, or zero.
 	LoggedBy manifest.Digest `codec:"101,logged_by"`
 	// Signature is the hot key's. The guardian may sign a plan unseen, so whoever can write to the store must not
 	// choose it.
@@ -97,9 +97,9 @@ func (f *Folder) DropPlan() error {
 	return cmp.Or(store.SaveDocument(f.Store, oldPlanFormat, nil), store.SaveDocument(f.Store, planFormat, nil))
 }
 
-// NotePlanLogged notes that the log had all of the stored plan's keys when this was its last mandate.
+// NotePlanStands notes that the stored plan was not discarded when this was the log's last mandate.
 // It leaves a plan alone that the hot key has not signed.
-func (f *Folder) NotePlanLogged(lastMandate manifest.Digest) error {
+func (f *Folder) NotePlanStands(lastMandate manifest.Digest) error {
 	stored, digest, err := f.storedPlan()
 	if stored == nil || f.hotKey == nil || !manifest.KeyOf(f.hotKey).Signed(digest, stored.Signature) {
 		return err
@@ -109,7 +109,7 @@ func (f *Folder) NotePlanLogged(lastMandate manifest.Digest) error {
 	return store.SaveDocument(f.Store, planFormat, stored)
 }
 
-// PlanLoggedBy returns what NotePlanLogged has noted, or zero.
+// PlanLoggedBy returns what NotePlanStands has noted, or zero.
 func (f *Folder) PlanLoggedBy() (manifest.Digest, error) {
 	stored, _, err := f.storedPlan()
 	if stored == nil {
