@@ -72,6 +72,9 @@ func TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded(t *testing.T) 
 	f.do(thisRelease, slices.Concat([]string{"splitkey", "pool", "sign", "opening.json", "--yes"}, guardianFlags)...)
 	f.pool(thisRelease, "apply", "opening.json")
 	f.follow(migrateStep)
+	if out, _ := f.try(thisRelease, "splitkey", "pool", "status", "--dir", "copy"); strings.Contains(out, "NOT MIGRATED") {
+		f.Errorf("a copy with the former hot key has not found the migration:\n%s", out)
+	}
 	f.ok(os.WriteFile(f.path("copy", "pool.vault"), must(os.ReadFile(f.path("tidewell", "pool.vault"))), 0o600)) // the new hot key
 	if out := f.do(thisRelease, "splitkey", "pool", "status", "--dir", "copy"); strings.Contains(out, "NOT MIGRATED") {
 		f.Errorf("a copy of the folder has not found the migration:\n%s", out)

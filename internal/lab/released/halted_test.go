@@ -157,7 +157,12 @@ func TestMembersThatUpgradeTogetherWithNoExecutionNodeSign(t *testing.T) {
 	known.Bug(t, "M422", `with no execution node, validator \d+ landed 0 of 5 votes`)
 	revive(t, "943b0e31", func(r *revival) {
 		r.loseExecutionNodes(released.Operators...)
-		r.startAll(released.Operators)
+		r.startChainAfter(1) // idle folders would wait for the migration anyway
+		for _, name := range released.Operators {
+			r.startOperator(name)
+		}
+		time.Sleep(2 * epoch)
+		r.connect()
 		r.expectEveryKeyToSign("with no execution node")
 	})
 }

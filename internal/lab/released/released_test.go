@@ -234,7 +234,7 @@ func (r *revival) migrate(owned ...tbls.PublicKey) {
 	for range 2 {
 		r.must(r.pool.Migrate(r.ctx, migration.Choices{Owned: owned}, vault.Light, func(*migration.OldLog) {}))
 	}
-	if records := r.pool.State().Records; records != 2 { // the opening and the epilogue
+	if records := r.pool.State().Records; records != 2 || !r.pool.FinalState().Opened { // a final opening, and the epilogue
 		r.Errorf("the migration has taken %d records", records)
 	}
 }

@@ -17,7 +17,7 @@ def flag(c, name): return c["args"][c["args"].index(name) + 1] if name in c["arg
 def keys_of(c): return [a for a in c["args"] if len(a) == 98]
 def said(c): return " ".join(c["args"]).split(" --timeout")[0]
 def has_caught_liar(r, v): return any(m.get("trouble") == "lying" and is_liar(r, NAMES[m["id"] - 1]) for m in v["members"])
-def signing(r, v): return v and ("safe" if has_caught_liar(r, v) and v["members_ready"] == len(v["members"]) - 1 else v["signing"])
+def signing(r, v): return v and ("safe" if has_caught_liar(r, v) and v["signing"] == "brink" and v["members_ready"] == len(v["members"]) - 1 else v["signing"])
 def members(v): return {NAMES[m["id"] - 1] for m in v["members"]}
 
 
@@ -370,7 +370,7 @@ def the_page_is_true(r):
     words, parts = defaultdict(lambda: defaultdict(set)), {}
     for t, view in r.views:
         for k, v in view.items():
-            if v["status"] == "active" and not (v["signing"] == "stopped" and has_caught_liar(r, v)):  # a liar may still sign
+            if v["status"] == "active" and not (v["signing"] == "stopped" and has_caught_liar(r, v) and v["members_ready"] == (n := len(v["members"])) - (n - 1) // 3 - 1):  # a liar may still sign
                 words[k][int(r.epoch(t))].add(dict(brink="safe").get(v["signing"], v["signing"]) if r.committee(k, r.epoch(t)) else None)
     for key, epochs in words.items():
         voted = {v[0] for v in r.votes[key]}
