@@ -1,13 +1,16 @@
 package virtual_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/income"
+	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func TestOfEqualWithheldBidsThePaidOneGetsTheCredit(t *testing.T) {
@@ -75,6 +78,26 @@ func TestASlotWithAStrangersBlockIsNoMissedBlock(t *testing.T) {
 		}))
 		if read, err := newIncomeReader(n).Read(n.T.Context(), epochAt(n, 4), everyIndex); err == nil && len(read.Proposals) > 0 {
 			n.T.Errorf("slot %d is booked as missed, though the same node shows its block", read.Proposals[0].Slot)
+		}
+	})
+}
+
+func TestAKeyThatWasRefusedAndThenStoppedIsNotBooked(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "W789", `the pool never signed for the key, and books`)
+	options := virtual.Options{Scenario: "{validators: 1, slots_per_epoch: 4, slots: 72, proposal_share: 0}", Allow: mayMissDuties}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(0.7)
+		secrets, keys := importNew(n, 1)
+		must(0, n.Lab.SetElsewhere(n.T.Context(), keys[0], true))
+		n.RunTo(36.7)
+		_, _ = n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) { // it may say that the key is live
+			_, outcome, err := p.Stop(ctx, secrets)
+			return outcome, err
+		})
+		n.RunTo(71.7)
+		if r := reportAccounts(n, n.T.TempDir(), accounts.Query{By: accounts.ByValidator, From: new(epochAt(n, 0))}); len(r.Rows) > 1 {
+			n.T.Errorf("the pool never signed for the key, and books %v", r.Rows[1].Figures)
 		}
 	})
 }

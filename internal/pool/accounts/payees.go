@@ -38,12 +38,12 @@ func (r *Roll) isPayee(paid duty.Address, v *Validator, epoch duty.Epoch) bool {
 
 // splitTerms begins a new term wherever a validator gains or loses a fee recipient of its own, and notes those that have one.
 // No sheet says who was paid, so the payouts tell by the term.
-func (r *Roll) splitTerms(v *Validator, changes ...[]mandate.PoolPolicy) {
+func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	var begins []duty.Epoch
 	for _, term := range v.Customers {
 		begins = append(begins, term.From)
 	}
-	for _, change := range slices.Concat(changes...) {
+	for _, change := range slices.Concat(its, pools) {
 		begins = append(begins, change.From)
 	}
 	slices.Sort(begins)
@@ -51,7 +51,10 @@ func (r *Roll) splitTerms(v *Validator, changes ...[]mandate.PoolPolicy) {
 	var terms []customers.Term
 	wasOwn := false
 	for _, from := range begins {
-		name, isOwn := v.customer(termAt(v.Customers, from)), r.hasOwnRecipient(v, from)
+		wasPools := func(p mandate.PoolPolicy) bool {
+			return p.From <= from && p.Policy.FeeRecipient == r.FeeRecipient(v, from)
+		}
+		name, isOwn := v.customer(termAt(v.Customers, from)), !slices.ContainsFunc(pools, wasPools)
 		if len(terms) > 0 && terms[len(terms)-1].Name == name && isOwn == wasOwn {
 			continue
 		}

@@ -58,11 +58,12 @@ func (v *Validator) heldIn(epoch duty.Epoch) (generation uint32, _ bool) {
 }
 
 // isInDoubt reports whether an epoch may belong to either of two committees, or to the pool and to nobody.
+// A stop that nobody shows counts as on time, since its doubt would keep the whole pool from being booked for ever.
 func (v *Validator) isInDoubt(epoch duty.Epoch) bool {
 	for i, tenure := range slices.Backward(v.Tenures) {
 		switch {
 		case tenure.From > epoch:
-		case !tenure.Guessed:
+		case !tenure.Guessed || len(v.Members[tenure.Generation]) == 0:
 			return false
 		case i == 0 || v.Tenures[i-1].Refused || !slices.Equal(v.Members[tenure.Generation], v.Members[tenure.Generation-1]):
 			return true
