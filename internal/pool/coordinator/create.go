@@ -77,7 +77,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 	if err := p.noteCustomer(options.Customer, validatorIDs); err != nil {
 		return err
 	}
-	if err := p.folder.SavePlan(order, len(options.Committee) > 0); err != nil {
+	if err := p.folder.SavePlan(order, len(options.Committee) > 0, p.options.LeftOut...); err != nil {
 		return err
 	}
 	return p.folder.NotePlanStands(p.State().LastMandate)
@@ -129,7 +129,7 @@ func (c *command) carryOut(plan mandate.Create) (*report.Outcome, error) {
 // orderPlan has the guardian mandate what the log lacks of a plan. If the guardian signs, the keys that have their mandates
 // and no shares also get others in the place of members that no longer fit. The log lets no delegated key do that.
 func (c *command) orderPlan(terms mandate.Create) error {
-	named, err := c.folder.IsPlanNamed()
+	named, leftOut, err := c.folder.PlanSeating(terms.Keys)
 	if err != nil {
 		return err
 	}
@@ -146,14 +146,14 @@ func (c *command) orderPlan(terms mandate.Create) error {
 	}
 	c.callMembers(mandated)
 	return c.orderSeats(func() ([]mandate.Order, error) {
-		pool := c.planner()
+		pool := c.planner().Excluding(leftOut...)
 		if d := c.usableDelegation(); d != nil {
 			pool = pool.Only(slices.Concat(d.Operators, slices.Concat(committees...)))
 			pool.Unread = true
 		}
 		order, err := pool.Create(terms, named)
 		if err != nil { // the guardian may seat whom the delegated key may not
-			order, err = c.planner().Create(terms, named)
+			order, err = c.planner().Excluding(leftOut...).Create(terms, named)
 		}
 		orders := c.withBars(order)
 		if err == nil && (c.HasQuorum() || c.ForGuardian) {

@@ -3,8 +3,10 @@ package folder
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -20,8 +22,9 @@ type plan struct {
 	LoggedBy manifest.Digest `codec:"101,logged_by"`
 	// Signature is the hot key's. The guardian may sign a plan unseen, so whoever can write to the store must not
 	// choose it.
-	Signature manifest.Signature `codec:"2,signature,unsigned"`
-	Named     bool               `codec:"100,named"` // a person has named the members
+	Signature manifest.Signature   `codec:"2,signature,unsigned"`
+	Named     bool                 `codec:"100,named"`    // a person has named the members
+	LeftOut   []cluster.OperatorID `codec:"102,left_out"` // the operators that may take no member's place
 	Unknown   codec.Unknown
 	Original  codec.Original
 }
@@ -52,10 +55,22 @@ func (f *Folder) Plan() (mandate.Create, error) {
 	return stored.Order, nil
 }
 
-// IsPlanNamed reports whether a person has named the members of the stored plan.
-func (f *Folder) IsPlanNamed() (bool, error) {
+// PlanSeating reports whether a person has named the members of some keys, and which operators their plan leaves out.
+// Only the stored plan says so. If it lacks one of the keys, their members may have been named, and so count as named.
+func (f *Folder) PlanSeating(keys []mandate.NewKey) (named bool, leftOut []cluster.OperatorID, _ error) {
 	stored, _, err := f.storedPlan()
-	return stored != nil && stored.Named, err
+	if stored == nil {
+		return true, nil, err
+	}
+	isStored := map[manifest.Digest]bool{}
+	for _, key := range stored.Order.Keys {
+		isStored[key.ValidatorID] = true
+	}
+	others := slices.DeleteFunc(slices.Clone(keys), func(key mandate.NewKey) bool { return isStored[key.ValidatorID] })
+	if len(others) == len(keys) {
+		return true, nil, nil
+	}
+	return stored.Named || len(others) > 0, stored.LeftOut, nil
 }
 
 // storedPlan returns the plan in either format, or nil, and the digest that its signature covers.
@@ -76,7 +91,7 @@ func (f *Folder) storedPlan() (*plan, manifest.Digest, error) {
 }
 
 // SavePlan replaces the stored plan, and notes that its keys were planned here. The folder must have a hot key.
-func (f *Folder) SavePlan(order mandate.Create, named bool) error {
+func (f *Folder) SavePlan(order mandate.Create, named bool, leftOut ...cluster.OperatorID) error {
 	notes, err := f.Notes()
 	if err != nil {
 		return err
@@ -84,7 +99,7 @@ func (f *Folder) SavePlan(order mandate.Create, named bool) error {
 	for _, key := range order.Keys {
 		notes.plans[key.ValidatorID] = true
 	}
-	signed := plan{Order: order, Named: named}
+	signed := plan{Order: order, Named: named, LeftOut: leftOut}
 	signed.Signature = manifest.Sign(f.hotKey, manifest.SignedDigest(planFormat, signed))
 	if err := notes.save(); err != nil {
 		return err
