@@ -98,7 +98,18 @@ func TestABarredOperatorLosesItsPlaceInPlansAndOpenMoves(t *testing.T) {
 	})
 }
 
+// cheatWithinOneCommand has op3 caught as the first key's dealer, when the second key's move to it has passed the gate.
+func cheatWithinOneCommand(w *world) {
+	w.create(four, []id{1, 2, 4, 5})
+	w.pool.FirstBatch = 1
+	w.spoilDeals(3)
+	outcome := must(w.pool.Move(w.Context(), nil, withFive))
+	w.expectMembers(1, 1, 2, 4, 5)
+	w.fails("op3 is barred", outcome)
+}
+
 func TestAProvedCheatGetsNoNewSeat(t *testing.T) {
+	t.Run("in the command that catches it", func(t *testing.T) { inWorld(t, 5, cheatWithinOneCommand) })
 	inWorld(t, 5, func(w *world) {
 		w.plan(four)
 		w.cutAt(keyapi.Open.Name, nil, func() { must(w.pool.Create(w.Context())) })
