@@ -1,0 +1,64 @@
+package virtual_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+// stopServingPools does what `splitkey serve --stop` does, for each of the operator's pools.
+func stopServingPools(n *virtual.Network, o *virtual.Operator) {
+	for _, path := range manifest.Files(filepath.Join(o.Dir, operator.PoolsDir)) {
+		if err := os.Rename(path, path+logkeeper.StoppedSuffix); err != nil {
+			n.T.Fatal(err)
+		}
+	}
+}
+
+func TestAMemberThatStopsServingHoldsUpNoPeersRestart(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M990", `duties of slots 28 to 39 landed, want all`)
+	const scenario = "{slots_per_epoch: 4, slots: 40, proposal_share: 0}"
+	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(8.9)
+		stopServingPools(n, n.Operator(1))
+		n.RunTo(12.9)
+		n.Operator(4).Kill()
+		n.ExpectAllLanded(16, 20)
+		n.RunTo(21.9)
+		n.Operator(2).KillWorker()
+		n.Operator(2).Start()
+		n.ExpectAllLanded(28, 40)
+	})
+}
+
+// importOwnExport gives an operator that is down the watermarks that `splitkey slashing export` would write now.
+func importOwnExport(n *virtual.Network, o *virtual.Operator) {
+	for key := range o.Shares().Validators {
+		slashingImport(n, o, key, recovery.WorstCase(n.Chain, time.Now(), 0))
+	}
+}
+
+// `splitkey slashing import` accepts such a history without a question, so it must cost no later duty.
+func TestAnOperatorThatImportsItsOwnExportAttestsWithoutFinality(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "W991", `duties of slots 32 to 39 landed, want all`)
+	const scenario = "{slots_per_epoch: 4, slots: 40, proposal_share: 0, events: [{at: 1, do: no_finality}]}"
+	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(17.9)
+		n.Operator(1).Stop()
+		importOwnExport(n, n.Operator(1))
+		n.Operator(1).Start()
+		n.RunTo(29.9)
+		n.Operator(4).Kill()
+		n.ExpectAllLanded(32, 40)
+	})
+}
