@@ -1466,3 +1466,46 @@ The other rows are that reader's own changes, and have had no second reader.
 | `TestEachControlHasAPlantedBug` | Two controls have their new names | It failed after the rename |
 | `TestTheBudgetOfADuty` | It counts on two threads. The budget is the same | With 32 threads a duty takes 31.9 to 33.1 datagrams, and with two 31.1 to 31.2. The budget is 32.5 |
 | 19 slow tests | They moved from `make test` to `make sweeps`, `make virtual-tests` and `make commands`, which CI runs | `make test` must fit eight minutes on two cores |
+
+## Since v0.3.0
+
+These are two readings by models that wrote none of the changes. They begin at `9dc43b6c`, and the last commit read is `638036fa`.
+The first found six weaker checks, and `c5e6d565` answers five. The second read all changes again, with that commit, and ran no test.
+Additions, renames and new signatures are left out. No test was deleted, and no scenario file has changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Mutants `migrate-halts-nothing`, `halt-waits-for-a-view` | They name a unit test, since a halt now has two layers | **Weaker, not mended.** No mutant shows that `TestNoRestartRestoreOrVouchRevivesAHaltedKey` or `TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover` can fail |
+| `TestDrawnUpgrades` (new), after seed 1100 failed | A confirmed halt binds only the logged committee | **Weaker.** Other holders' votes count under S544, which is open and marked |
+| `TestDrawnUpgrades`, after seed 1471 failed | The excuse for two committees needs only a move that the log lacks, and no fork or takeover | **Weaker.** Only the judge changed. The overlap is real and counts under S544, whose marked test stages only the halt |
+| `TestScriptAPoolOfTheThirdReleaseUpgradesOneByOne` (new) | Its final stop was taken out after 638 of 640 duties landed | **Weaker.** That the two misses were the stopped key's is inferred, not shown |
+| `TestEachReleasesFoldersOpenSignMigrateAndReshare` | Idle folders had to sign after the upgrade. They must now sign nothing until the migration, say so, and sign after it | **Weaker in liveness**, by design. Stricter in safety |
+| `TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded` | The folder's copy gets the new hot key. Since `c5e6d565` the untouched copy is tried first | **Slightly weaker.** That first status may fail for any reason, if it does not say "NOT MIGRATED" |
+| `TestFsyncCompletesBeforeThePartialIsWritten` | It ignores what is sent before the first slot, when links open (T736) | **Slightly weaker.** As strict in each slot with duties |
+| The helper `migrate` in `lab/released` | Two records for one, with the epilogue | Weaker, and restored: the opening must be final |
+| `TestMembersThatUpgradeTogetherWithNoExecutionNodeSign` | It had come to fail because its folders lay idle. It now starts after one epoch | Weaker, and restored |
+| `TestAFirstImportsHistoryHoldsWhateverBecomesOfASecond` | No vote while the nodes stand still, and some afterwards. It no longer tests the history | Weaker, and restored by `TestAFirstImportsHistoryHoldsAfterARestore` |
+| The record driver's `check.py` | Two rules excuse a caught liar's seat. Blame needs a fault within 60 s, for 300 | Weaker, and restored: only the word that the one seat explains is excused. Stricter in blame |
+| `TestOnlyMoreThanFTwinReportsSpoilTheProofOfAWaitingWorker` | Its peers report a twin and cannot show it | As strict for bare reports. `TestOnePeerShowsThatACopyRanDuringAShortAbsence` has the other case |
+| `TestOnlyADiskWithEveryPlanIsProven` | A worker stays unplaced for 25 s, for an hour | As strict in safety. A long silence now ends the stamp; `absence_test.go` keeps an hour's wait for a node |
+| `TestTheKeeperForgetsAtEachSignOfASnapshot` | It calls `Expect` before `Place` | As strict |
+| `TestNoRestartRestoreOrVouchRevivesAHaltedKey`, `…RevivesAKeyWhileItsLogLoads`, `TestAnAcceptedKeysFormerMembers…` | Idle folders get a vouch, so that they sign first. Later vouches are of the stronger kind | As strict |
+| The helper `migrateAndStopACopy` | The hot key must be replaced, where it had to stay (X534) | As strict |
+| `TestALeaderThatHadNoChoiceIsNotTheAuthor` | The author must be the first leader, where there had to be none (P853) | As strict |
+| `TestIzarKeysThatAreNotRegisteredForbidNoStop` | 32 leaves for 16, which are now refused | As strict |
+| `TestAFileIsReadAsPeopleSaveIt` | A row lost two blank surplus cells, which are now refused | As strict, for a reader that takes less |
+| The wallet's `TestRefusals`; the monitor's `snapshotFaults`; the rig of `pool/requests` | Another amount; an old head has a concern of its own; no default `XMSSEnd` | As strict |
+| Mutants `command-fresh-deposit-for-any-key`, `command-takes-no-spare`, `deals-without-finality`, `never-dealt-again`, `rule-seats-a-cheat`, `twin-is-no-start` | They follow moved code | As strict: the same bugs and tests |
+| The Makefile's lists, `make.sh`, the simulated ledger and chain, the judge of duties | New names, fixtures, faults and methods. A gas estimate takes a balance override. `orphan_old_parents` is off by default | As strict, and stricter with that key |
+| `pool-status-never-asks-for-renewal.py`, `status-says-erased-while-leaver-holds-its-part.py` | `chain(300)` for 2000, so that the key outlasts the fork | As strict |
+| `refused-import-signs-after-restore.py` | Its set-up lets a status ask for a backup | As strict: the old backups are still restored |
+| `offline-top-up-is-called-a-repeat.py` | `pool apply` must call the file new, and a repeat must name it as old | Stricter |
+| `TestASpareCannotCallAKeyLiveWhileTheFirstNodeIsHealthy` | It has lost its mark, M111 | Stricter |
+| `TestANodeThatDeniesEachTransactionCannotEmptyTheAccount` | One payment, for up to four | Stricter |
+| `TestASecondRunWaitsForTheRecordOfTheKilledOne` | One record for two, in five kinds of repeat | Stricter |
+| `TestAKeyThatIsImportedAlreadyGetsAClaim`, once `…GetsNoClaim` | A repeat must claim the key, and a rival must be refused | Stricter |
+| `TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped` | A vouch with no view and no flag must be refused | Stricter |
+| `restart-without-a-person.sh`; the models `chainlog` and `keeper` | More refusals, searches and controls. No old bound has changed | Stricter |
+
+K12 is no bug. Without a flag, a repeat and a second order are the same command line, and the promise of a safe repeat names those flags.
+`Tips.MayExit` waits for finality, or each fork would grant a delegation's count anew. A delegated key's first exit therefore misses StakeWise's 10 s, and `docs/integrations.md` says to sign it beforehand.
