@@ -1,6 +1,6 @@
 # S550: an operator that restarts with no execution node stops no image of v0.2.0
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed.
 
 Case: dead-end-forgotten-at-restart
 
@@ -10,8 +10,9 @@ Case: dead-end-forgotten-at-restart
 
 **Cause.** `readings.deadEnd` is only in memory. `scout` sets it, and runs only after a node has answered.
 
-**Fix.** Not tried. The keeper could scout the saved records as it loads them.
+**Fix.** The keeper scouts its saved records whenever it loads them, before it answers anybody. That takes no node, and no new file.
+An operator that has never had the epilogue as final has nothing to show after a restart, and counts as away: see [S545](S545.md).
 
-**Cost.** None.
+**Cost.** Loading a migrated pool reads its records up to the dead end. The first reading did that before.
 
-**Test.** Marked as expected to fail: `TestTheDeadEndOutlastsARestartWithNoExecutionNode`. It shows the lost dead end, and not the slashing.
+**Test.** `TestTheDeadEndOutlastsARestartWithNoExecutionNode`, and the mutant `dead-end-needs-a-node`.

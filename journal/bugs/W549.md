@@ -1,6 +1,6 @@
 # W549: a second `pool migrate` says that it replaces the hot key, and a revoked key works on
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed.
 
 Case: repeated-migrate-keeps-revoked-key
 
@@ -10,8 +10,10 @@ Case: repeated-migrate-keeps-revoked-key
 
 **Cause.** `migrateAgain` makes no key, and `sayMigrated` prints the line whenever the folder has the hot key.
 
-**Fix.** Not tried. The command could print the line only after a new opening, and advise `pool hot-key` otherwise.
+**Fix.** On a lane that is open, the command replaces the opening's hot key, before it sends the dead end. It keeps a key in three cases: the guardian has named it since the opening, this folder has made it for a migration, or the lane has a dead end.
+An epilogue alone is no evidence, since the thief can write one. Nor is the old log, which lacks a key that only a notice has named.
+An offline guardian gets a draft with the new key and the dead end. The command reports a new key only if the folder has made it.
 
-**Cost.** None.
+**Cost.** One more record for a pool that v0.3.0 has migrated, and a new backup of `pool.vault`. An empty file, `pool.KEY.migration`, notes the key.
 
-**Test.** Marked as expected to fail: `TestAMigrationThatMadeNoHotKeyReportsNone`. It checks only the report, for a folder whose key is unchanged, and runs no migration.
+**Test.** `TestNoHotKeyOfTheOldLogOutlastsASecondMigration`, on folders that v0.3.0 has migrated, with the mutant `migrate-keeps-an-old-hot-key`. Also `TestARunThatFinishesAMigrationKeepsItsNewHotKey` and `TestAMigrationThatMadeNoHotKeyReportsNone`.

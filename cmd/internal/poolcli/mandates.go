@@ -197,7 +197,7 @@ A file is stale once another mandate has entered the log since its draft. Then r
 		if file.Mandates[0].Exit != nil {
 			return o.applyExits(cmd, file, exits)
 		}
-		if file.Mandates[0].OpenLane != nil {
+		if file.Mandates[0].OpenLane != nil || file.DeadEnd != nil {
 			return o.applyOpening(cmd, file, *stops, *passwords)
 		}
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {

@@ -106,7 +106,7 @@ func (p openPool) sayMigrated(ctx context.Context, owned []tbls.PublicKey) error
 		cli.Say(p.cmd, "NOTHING STOPS SUCH AN IMAGE yet. For that, run `splitkey pool migrate` with the hot key and the guardian "+
 			"that has migrated the pool, while two thirds of its witnesses run this release.")
 	}
-	if p.CheckHotKey() == nil {
+	if p.Folder().IsMigrationKey(p.State().HotKey.Key) {
 		cli.Say(p.cmd, "A migration replaces the hot key, so back up %s, and copy it to the pool's other folders.", p.Folder().Path(folder.KeyFile))
 	}
 	for _, halt := range p.Halts(ctx) {

@@ -7,14 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 )
 
 func TestAMigrationThatMadeNoHotKeyReportsNone(t *testing.T) {
-	known.Bug(t, "W549", "the folder has its old key, but the report says that it is replaced")
 	pool := testpool.Must(coordinator.Open(released.Unpack(t, "943b0e31").Path("pool"), released.Password))
 	defer func() { _ = pool.Close() }()
 	ctx, cancel := context.WithCancel(t.Context())

@@ -38,7 +38,7 @@ type File struct {
 	RevokesSome bool `codec:"102,revokes_some"`
 	// WholeTopUp says that the mandates name all validators of a top-up. They leave out those that the log allows already.
 	WholeTopUp bool `codec:"103,whole_top_up"`
-	// DeadEnd comes with an opening. The guardian signs it too, and `pool apply` puts it into the epilogue.
+	// DeadEnd comes with a draft of `pool migrate`. The guardian signs it too, and `pool apply` puts it into the epilogue.
 	DeadEnd *poollog.Decided `codec:"110,dead_end"`
 	Unknown codec.Unknown
 }
@@ -112,7 +112,7 @@ func (f *File) Sign(guardian ed25519.PrivateKey) error {
 		sealer, _ := lane.ClaimedSealer(anchor.Header{Seal: sealed.Seal})
 		return sealer == lane.Ed25519Sealer(manifest.KeyOf(guardian))
 	})
-	if len(f.Mandates) > 0 && f.Mandates[0].OpenLane != nil && f.DeadEnd.IsDeadEnd(f.Mandates[0].Pool) {
+	if len(f.Mandates) > 0 && (f.Mandates[0].OpenLane != nil || f.Mandates[0].HotKey != nil) && f.DeadEnd.IsDeadEnd(f.Mandates[0].Pool) {
 		f.DeadEnd.Mandate.Sign(guardian)
 	}
 	for _, m := range f.Mandates {

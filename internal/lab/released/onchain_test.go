@@ -26,7 +26,7 @@ func TestEachReleasesFoldersWithALaneOpenSignAndReshare(t *testing.T) {
 				r.connect()
 				if r.pool.Definition().HasOldLog() {
 					r.expectDeadEnd(false)
-					r.migrate()
+					r.migrateTo(3, nil) // v0.3.0's opening, a new hot key, and the epilogue
 					r.expectDeadEnd(true)
 				}
 				r.expectExit(r.Seen.Validators[0].PublicKey)

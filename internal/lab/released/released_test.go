@@ -203,6 +203,10 @@ func (r *revival) expectEveryKeyToSign(when string) {
 // connect gives the pool its guardian and its nodes.
 func (r *revival) connect() {
 	r.must(r.pool.UnlockGuardian(r.Path("guardian", "guardian.vault"), released.GuardianPassword))
+	r.connectNodes()
+}
+
+func (r *revival) connectNodes() {
 	node, err := beacon.NewWith(beacon.Seams{Sockets: r.host, Monotonic: r.monotonic}, r.beaconURL)
 	r.must(err)
 	spec, err := r.pool.ChainSpec()
@@ -230,11 +234,13 @@ func (r *revival) useUnmigrated() {
 }
 
 // migrate uses the pool's own store, hot key and guardian.
-func (r *revival) migrate(owned ...tbls.PublicKey) {
+func (r *revival) migrate(owned ...tbls.PublicKey) { r.migrateTo(2, owned) } // the opening, and the epilogue
+
+func (r *revival) migrateTo(want uint64, owned []tbls.PublicKey) {
 	for range 2 {
 		r.must(r.pool.Migrate(r.ctx, migration.Choices{Owned: owned}, vault.Light, func(*migration.OldLog) {}))
 	}
-	if records := r.pool.State().Records; records != 2 || !r.pool.FinalState().Opened { // a final opening, and the epilogue
+	if records := r.pool.State().Records; records != want || !r.pool.FinalState().Opened {
 		r.Errorf("the migration has taken %d records", records)
 	}
 }

@@ -5,14 +5,12 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
 func TestTheDeadEndOutlastsARestartWithNoExecutionNode(t *testing.T) {
-	known.Bug(t, "S550", "after a restart with no node, it shows no dead end")
 	runMigrating(t, func(w migrating) {
 		w.open()
 		k, image := w.upgrade(w.old.Entries, 5), w.start(1, "")

@@ -1,11 +1,11 @@
 package logkeeper
 
 import (
-	"context"
 	"errors"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -19,7 +19,8 @@ import (
 func (r *readings) lacksOldLog() bool { return errors.Is(r.problem, poolstate.ErrOldLog) }
 
 // scout reads a migrated pool's lane for its dead end, and for operators that have the old log if we lack that.
-func (p *pool) scout(ctx context.Context, r *readings, list lane.List, sources []lane.Source) {
+// Only the latter fetches a body. So our own records give the dead end, with no node and no peer.
+func (p *pool) scout(r *readings, list lane.List, fetch func(anchor.Header) ([]byte, error)) {
 	isOpened := r.head.state.Opened
 	if !p.definition.HasOldLog() || !isOpened && !r.lacksOldLog() {
 		return
@@ -34,7 +35,7 @@ func (p *pool) scout(ctx context.Context, r *readings, list lane.List, sources [
 		if h := list.Header(next); r.scout.Wants(h) {
 			body, err := p.archive.body(h.BodyHash)
 			if err != nil && !isOpened {
-				if body, err = lane.FetchBody(ctx, r.first.Lane.ID, h, sources...); err != nil {
+				if body, err = fetch(h); err != nil {
 					return // the next reading tries again
 				}
 			}

@@ -251,7 +251,7 @@ func (p *pool) readHead(ctx context.Context, r *readings, node *execution.Client
 	if list.Len() < r.final.list.Len() || at.Time < r.mark.Time {
 		return nil // the node lags
 	}
-	defer p.scout(ctx, r, list, sources)
+	defer p.scout(r, list, func(h anchor.Header) ([]byte, error) { return lane.FetchBody(ctx, r.first.Lane.ID, h, sources...) })
 	r.cutHead(r.head.list.Common(list))
 	for r.head.list.Len() < list.Len() {
 		if err := p.foldNext(ctx, r, list, sources); err != nil {

@@ -106,7 +106,7 @@ func (p *Pool) Unmigrated() *migration.OldLog {
 }
 
 // Migrate moves the pool's log from its witnesses to the chain, and waits until that is final. A pool that is
-// migrated gets only an epilogue, if it lacks one. It calls announce once nothing stands in the way.
+// migrated gets only what it lacks of a new hot key and an epilogue. It calls announce once nothing stands in the way.
 //
 // The pool always gets a new hot key. The old log does not show a revocation, and those who knew of one may be gone.
 func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vault.Cost, announce func(*migration.OldLog)) error {
@@ -119,7 +119,7 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 	}
 	old := c.Unmigrated()
 	if old == nil {
-		return c.migrateAgain()
+		return c.migrateAgain(cost)
 	}
 	if c.State().Unexplained() {
 		return fmt.Errorf("%w, and nothing was changed. This folder and the operators that answer may be from old backups: "+
@@ -135,40 +135,59 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 		return err
 	}
 	announce(old)
-	hotKey, err := p.folder.MakeNextKey(cost)
+	hotKey, err := p.folder.MakeMigrationKey(cost)
 	if err != nil {
 		return err
 	}
 	order.HotKey = mandate.Ed25519(hotKey)
+	err = c.orderWithEpilogue(mandate.Order{OpenLane: order}, old)
+	if errors.Is(err, poolstate.ErrOpened) { // by a rival, or by a run that was killed
+		return p.newCommand(ctx).migrateAgain(cost)
+	}
+	return err
+}
+
+// orderWithEpilogue has the guardian sign an order that names a new hot key, and the dead end that this key then sends.
+func (c *command) orderWithEpilogue(order mandate.Order, old *migration.OldLog) error {
 	deadEnd := c.signedDeadEnd(old)
 	if err := c.foreseeEpilogue(deadEnd); err != nil {
 		return err
 	}
-	err = c.order(just(mandate.Order{OpenLane: order}))
+	err := c.order(just(order))
 	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
 		unsigned.File.DeadEnd = deadEnd
 	}
-	if errors.Is(err, poolstate.ErrOpened) { // by a rival, or by a run that was killed
-		c = p.newCommand(ctx)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return c.finishMigration(deadEnd)
 }
 
 // migrateAgain is for a lane that is open: an earlier run may have been killed before its epilogue, or have written none.
-func (c *command) migrateAgain() error {
+//
+// An opening by v0.3.0 may name a revoked hot key, and looks like ours. So its key stays only if this folder has made it, or
+// the lane has a dead end. A thief cannot sign that, and we send it only after a new key.
+func (c *command) migrateAgain(cost vault.Cost) error {
 	scout, err := c.log.Scout(c.ctx)
 	if err != nil {
 		return err
 	}
-	if scout.DeadEnd != nil || len(c.guardians) == 0 {
+	hotKey := c.State().HotKey
+	isNew := hotKey.Number > 0 || c.folder.IsMigrationKey(hotKey.Key)
+	if scout.DeadEnd != nil || isNew && len(c.guardians) == 0 {
 		return c.finishMigration(nil)
 	}
 	if err := c.readOldLog(c.ctx, c.State().OldEnd, nil); err != nil {
 		return err
 	}
-	return c.finishMigration(c.signedDeadEnd(c.oldLog))
+	if isNew {
+		return c.finishMigration(c.signedDeadEnd(c.oldLog))
+	}
+	key, err := c.folder.MakeMigrationKey(cost)
+	if err != nil {
+		return err
+	}
+	return c.orderWithEpilogue(c.State().NewHotKey(key, time.Now()), c.oldLog)
 }
 
 // ApplyOpening is Apply for a migration that was signed on other machines. Owned is as in migration.Choices.
