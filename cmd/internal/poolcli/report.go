@@ -110,6 +110,10 @@ func (r *reportOptions) run(ctx context.Context, p openPool) error {
 		p.cmd.PrintErrf("WARNING: validator %d's block of slot %d paid %v, and shows no payment to its fee recipient. It counts as nothing.\n",
 			b.Index, b.Slot, b.Paid)
 	}
+	for _, s := range report.UnseenStops {
+		p.cmd.PrintErrf("WARNING: neither this folder nor the members show when %v was stopped. That was due in epoch %d, "+
+			"and nothing is booked for it from then on.\n", s.PublicKey, s.Due)
+	}
 	if err := report.Err(); err != nil {
 		return cli.Gaps.Errorf("%w\n%s", err, r.adviseOn(report.Gaps))
 	}

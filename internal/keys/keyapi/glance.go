@@ -66,7 +66,8 @@ func (h *Holding) looksLike(look Holding) bool {
 			h.Fenced, h.Withdrawn, h.Uncleared, h.Unindexed,
 		}
 	}
-	return flags(h) == flags(&look) && h.NewestFrom == look.NewestFrom && (h.SigningLimit == nil || *h.SigningLimit == *look.SigningLimit)
+	return flags(h) == flags(&look) && h.NewestFrom == look.NewestFrom && slices.Equal(h.EndedChecks, look.EndedChecks) &&
+		(h.SigningLimit == nil || *h.SigningLimit == *look.SigningLimit)
 }
 
 // Of returns the holding that a look stands for, given a list with just the sharing.

@@ -21,3 +21,9 @@ func (c *Certificate) ImportName() ImportName {
 func (n ImportName) Renews(other ImportName) bool {
 	return n != other && n.Sharing == other.Sharing && n.LowWatermark.Covers(other.LowWatermark)
 }
+
+// EndedCheck is what a member remembers of an imported key's doppelganger check, once it has erased that share.
+type EndedCheck struct {
+	Generation uint32 `codec:"1,generation"` // the share's
+	Refused    bool   `codec:"2,refused"`    // the member had found the key live elsewhere
+}

@@ -42,6 +42,7 @@ func (c *Contents) Erase(proved []*CertifiedShare) int {
 				erased := v.Generations
 				v.Generations = []CertifiedShare{*v.Newest()}
 				v.keepPartings(c.Record.Member(), erased)
+				v.keepChecks(erased[:len(erased)-1])
 			})
 		}
 	}

@@ -84,7 +84,6 @@ func TestASlotWithAStrangersBlockIsNoMissedBlock(t *testing.T) {
 
 func TestAKeyThatWasRefusedAndThenStoppedIsNotBooked(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W789", `the pool never signed for the key, and books`)
 	options := virtual.Options{Scenario: "{validators: 1, slots_per_epoch: 4, slots: 72, proposal_share: 0}", Allow: mayMissDuties}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(0.7)

@@ -46,7 +46,8 @@ func (k *Keeper) learnTenures(look coordinator.Look, roll *Roll) error {
 			tenures = []survey.Tenure{survey.FirstTenure(v)}
 		}
 		hasGuess := slices.ContainsFunc(tenures, func(t survey.Tenure) bool { return t.Guessed })
-		if len(tenures) < len(v.Generations) || hasGuess && k.roll.Load() == nil {
+		awaitsVerdict := !v.Freed && slices.ContainsFunc(tenures, func(t survey.Tenure) bool { return t.Unjudged })
+		if len(tenures) < len(v.Generations) || awaitsVerdict || hasGuess && k.roll.Load() == nil {
 			unsure = append(unsure, v)
 		}
 		roll.Validators[v.Position].Tenures = tenures

@@ -37,6 +37,8 @@ type Report struct {
 	Rows   []Group       `json:"rows"`
 	Unpaid []UnpaidBlock `json:"unpaid_blocks,omitempty"` // they count as worth nothing
 
+	UnseenStops []UnseenStop `json:"unseen_stops,omitempty"`
+
 	sums *sums
 	roll *Roll
 }
@@ -90,7 +92,7 @@ func (k *Keeper) Report(ctx context.Context, q Query) (*Report, error) {
 		}
 		r.Gaps = append(r.Gaps, gap)
 	}
-	r.Unpaid = r.sums.unpaidIn(r.Span)
+	r.Unpaid, r.UnseenStops = r.sums.unpaidIn(r.Span), p.roll.unseenStops(r.Span)
 	return r, r.group(p.register)
 }
 

@@ -59,17 +59,37 @@ func (v *Validator) heldIn(epoch duty.Epoch) (generation uint32, _ bool) {
 
 // isInDoubt reports whether an epoch may belong to either of two committees, or to the pool and to nobody.
 // A stop that nobody shows counts as on time, since its doubt would keep the whole pool from being booked for ever.
+// Each report names such a stop.
 func (v *Validator) isInDoubt(epoch duty.Epoch) bool {
 	for i, tenure := range slices.Backward(v.Tenures) {
 		switch {
 		case tenure.From > epoch:
 		case !tenure.Guessed || len(v.Members[tenure.Generation]) == 0:
 			return false
-		case i == 0 || v.Tenures[i-1].Refused || !slices.Equal(v.Members[tenure.Generation], v.Members[tenure.Generation-1]):
+		case i == 0 || tenure.Unjudged || v.Tenures[i-1].Refused || !slices.Equal(v.Members[tenure.Generation], v.Members[tenure.Generation-1]):
 			return true
 		}
 	}
 	return false
+}
+
+// UnseenStop is a stop of which nothing shows when it took effect. The key is booked only up to the epoch for which it was due.
+type UnseenStop struct {
+	PublicKey tbls.PublicKey `json:"pubkey"`
+	Due       duty.Epoch     `json:"due_epoch"` // the first that is not booked
+}
+
+// unseenStops returns those that may have left some of a span's income out.
+func (r *Roll) unseenStops(span Span) (stops []UnseenStop) {
+	for _, v := range r.Validators {
+		for i, t := range v.Tenures {
+			isOver := i+1 < len(v.Tenures) && v.Tenures[i+1].From <= span.From
+			if i > 0 && t.Guessed && len(v.Members[t.Generation]) == 0 && !v.Tenures[i-1].Refused && t.From <= span.To && !isOver {
+				stops = append(stops, UnseenStop{v.PublicKey, t.From})
+			}
+		}
+	}
+	return stops
 }
 
 // ask names some validators, given their positions by index, with their fee recipients of an epoch.

@@ -219,6 +219,7 @@ func (c *command) survey(validators []*validator) (err error) {
 		var later survey.Snapshot
 		later, err = survey.Take(conns, c.State(), c.folder.Store, validators)
 		c.keys = c.keys.With(later)
+		c.noteTenures(later)
 	})
 	return cmp.Or(err, c.ctx.Err())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/survey"
@@ -27,8 +28,14 @@ func (l Look) Tenures(validators []*poolstate.Validator, take func(position int,
 	if len(validators) == 0 {
 		return nil
 	}
+	noted := l.c.folder.Tenures()
 	tell := func(k *survey.Key) {
 		tenures, isSettled := k.Tenures()
+		for i, t := range tenures {
+			if note, isNoted := noted[k.Generation(t.Generation).Sharing]; isNoted && t.Guessed {
+				tenures[i] = survey.Tenure{Generation: t.Generation, From: note.From, Refused: note.Refused}
+			}
+		}
 		take(k.Position, tenures, isSettled)
 	}
 	first := min(len(validators), mostCertified)
@@ -40,6 +47,23 @@ func (l Look) Tenures(validators []*poolstate.Validator, take func(position int,
 		l.c.ask(func(conns *calls.Conns) { survey.Census(conns, slices.Values(rest), tell) })
 	}
 	return cmp.Or(err, l.c.ctx.Err())
+}
+
+// noteTenures saves what a survey shows of some keys' imports and stops.
+func (p *Pool) noteTenures(keys survey.Snapshot) {
+	var notes []folder.Tenure
+	for _, k := range keys {
+		if !k.Imported() {
+			continue
+		}
+		tenures, isSettled := k.Tenures()
+		for i, t := range tenures {
+			if g := k.Generation(t.Generation); g.Kind != poolstate.Reshare && !t.Guessed && (isSettled || i < len(tenures)-1) {
+				notes = append(notes, folder.Tenure{Sharing: g.Sharing, From: t.From, Refused: t.Refused})
+			}
+		}
+	}
+	_ = p.folder.NoteTenures(notes) // a full disk must hold up no stop, and the members keep notes too
 }
 
 // CheckCurrent fails if the look has gone by a log that may be old.

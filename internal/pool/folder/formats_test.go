@@ -16,6 +16,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, receiptsFormat, samples.Fill[keptReceipts]())
 	samples.CheckFilled(t, sealFormat)
 	samples.CheckFilled(t, customersFormat)
+	samples.CheckFilled(t, tenuresFormat)
 	samples.CheckFilled(t, openClaimsFormat)
 	key := ed25519.NewKeyFromSeed(samples.Check(t, signingKeyFormat, samples.Fill[signingKey]()).Seed[:])
 

@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
@@ -17,7 +18,9 @@ type Tenure struct {
 	// Guessed says that nothing shows when it began, or whether. From is then the earliest epoch that the log allows.
 	Guessed bool `codec:"100,guessed"`
 	Refused bool `codec:"101,refused"` // the members found the imported key live elsewhere, and never signed
-	Unknown codec.Unknown
+	// Unjudged says that nothing shows whether an import was refused. Such a tenure is Guessed too.
+	Unjudged bool `codec:"102,unjudged"`
+	Unknown  codec.Unknown
 }
 
 // FirstTenure returns that of generation 0. A generated key is the pool's from its switch on, and an imported one from the
@@ -57,7 +60,32 @@ func (k *Key) Tenures() (tenures []Tenure, isSettled bool) {
 		t.Guessed = t.Guessed || !k.overFSay(begun, func(*keyapi.Holding) bool { return true })
 		isSettled = isSettled && hasPassed != t.Refused
 	}
+	for number := range begun + 1 {
+		if k.Generation(number).Kind == poolstate.Import && (number < begun || k.Freed) {
+			k.judgeEnded(&tenures[number])
+		}
+	}
 	return tenures, isSettled
+}
+
+// judgeEnded finds out whether an import that is over had been refused.
+func (k *Key) judgeEnded(t *Tenure) {
+	g := k.Generation(t.Generation)
+	if t.Generation < k.Last() && k.Generation(t.Generation+1).Kind == poolstate.Reshare {
+		return // a member deals only shares that have passed
+	}
+	overFName := func(isRefused bool) bool {
+		return k.overFSay(t.Generation, func(h *keyapi.Holding) bool {
+			if g.Has(h.Import.Sharing) {
+				return h.DoppelgangerDetected == isRefused
+			}
+			return slices.Contains(h.EndedChecks, manifest.EndedCheck{Generation: t.Generation, Refused: isRefused})
+		})
+	}
+	t.Refused = overFName(true)
+	// An import from before genesis has no check, and the old log's had ended before any member kept notes.
+	t.Unjudged = !t.Refused && !overFName(false) && g.FirstEpoch > 0 && !g.OfOldLog()
+	t.Guessed = t.Guessed || t.Unjudged
 }
 
 // overFSay reports whether so many of a generation's members say something that one of them is honest.
