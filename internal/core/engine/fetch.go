@@ -124,6 +124,9 @@ func (e *Engine) onFetched(answer Fetched) {
 		return
 	}
 	delete(e.slot.asking, answer.Query)
+	if f.view.Kind == duty.KindProposal {
+		e.renewSync()
+	}
 	if f.view.Own != nil {
 		e.onFetchedAgain(f, answer)
 		return

@@ -53,9 +53,11 @@ const (
 func (e *Engine) may(act conditions) bool {
 	unmet := e.unmet(act, e.slot.number)
 	switch {
-	case unmet&(nodeInSync|stillInSync) != 0:
-		e.slot.awaitsSync = e.slot.awaitsSync || unmet&stillInSync != 0
-		e.askWhetherInSync()
+	case unmet&nodeInSync != 0:
+		e.askWhetherInSync(ReadClocks{}) // the nodes may not have told the time either
+	case unmet&stillInSync != 0:
+		e.slot.awaitsSync = true
+		e.askWhetherInSync(CheckSync{})
 	case unmet&slotBegun != 0:
 		// If the wait is not known, recovery says when to try again.
 		if wait, known := e.recovery.Until(e.slot.number); known {
@@ -90,19 +92,6 @@ func (e *Engine) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
 		unmet |= ownClockInSlot
 	}
 	return unmet
-}
-
-// noteInSync takes a node's word that it is in sync. A node does not announce that it has begun to sync,
-// so the word holds only for an eighth of a slot. The votes on a block need no further request within that time.
-func (e *Engine) noteInSync() { e.inSyncUntil = e.now.Mono + e.Chain.SlotLength/8 }
-
-// askWhetherInSync asks the beacon nodes again, unless they were asked a moment ago.
-func (e *Engine) askWhetherInSync() {
-	if e.reached(e.slot.askSyncAt) {
-		e.slot.askSyncAt = e.afterFetchPause()
-		e.do(ReadClocks{})
-	}
-	e.wakeAt(e.slot.askSyncAt)
 }
 
 func (e *Engine) afterFetchPause() time.Time { return e.now.Wall.Add(e.Chain.Span(duty.FetchPause)) }

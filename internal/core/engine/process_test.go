@@ -205,6 +205,11 @@ func (p *process) ReadClocks(context.Context) (readings []beacon.ClockReading, e
 	return readings, err
 }
 
+func (p *process) CheckSync(ctx context.Context) error {
+	_, err := p.ReadClocks(ctx)
+	return err
+}
+
 func (p *process) Fetch(_ context.Context, q duty.Query) (duty.Value, error) {
 	if p.member.nodeDown {
 		return nil, errRefused

@@ -31,11 +31,6 @@ func (e *Engine) obeyRecovery() {
 	}
 }
 
-// OutOfSync says that a beacon node is syncing or optimistic. Nothing more is signed until one says that it is in sync.
-type OutOfSync struct{}
-
-func (OutOfSync) isEvent() {}
-
 func (e *Engine) onClocksRead(answer ClocksRead) {
 	if e.slot != nil && answer.InSync {
 		e.slot.inSync = true
@@ -43,11 +38,7 @@ func (e *Engine) onClocksRead(answer ClocksRead) {
 	}
 	e.recovery.HearClocks(answer.Began, answer.Readings)
 	e.noteClockAgrees(answer)
-	if e.slot != nil && answer.InSync && e.slot.awaitsSync {
-		e.slot.awaitsSync = false
-		e.obeyRecovery()
-		e.advanceAll()
-	}
+	e.onSyncChecked(SyncChecked{answer.InSync})
 }
 
 func (e *Engine) onPlansSaved(saved PlansSaved) {

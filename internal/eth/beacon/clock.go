@@ -133,10 +133,7 @@ func (c *Client) readClocks(ctx context.Context) error {
 		if call, ok := awaited[n]; ok {
 			defer close(call.done)
 		}
-		if err := c.admit(ctx, n); err != nil {
-			return err
-		}
-		return n.checkSync(ctx)
+		return c.checkSyncOf(ctx, n)
 	})
 	if err != nil {
 		return err

@@ -146,6 +146,18 @@ func (n *node) checkSync(ctx context.Context) error {
 	return err
 }
 
+// CheckSync returns as soon as one node says that it is in sync. It waits for no other node, so it decides nothing about the time.
+func (c *Client) CheckSync(ctx context.Context) error {
+	return c.each(ctx, c.checkSyncOf)
+}
+
+func (c *Client) checkSyncOf(ctx context.Context, n *node) error {
+	if err := c.admit(ctx, n); err != nil {
+		return err
+	}
+	return n.checkSync(ctx)
+}
+
 // checkSyncIn returns an error unless a node is in sync in a slot. Mostly its head event has said so, and nothing is sent.
 func (n *node) checkSyncIn(ctx context.Context, s duty.Slot) error {
 	if s < n.snapshot().inSyncBefore {

@@ -144,6 +144,8 @@ func (p *process) ReadClocks(context.Context) ([]beacon.ClockReading, error) {
 	return []beacon.ClockReading{{Date: now.Wall.Truncate(time.Second), Asked: now.Mono, Answered: now.Mono}}, nil
 }
 
+func (p *process) CheckSync(context.Context) error { return nil }
+
 func (p *process) Fetch(_ context.Context, q duty.Query) (duty.Value, error) {
 	return p.network.valueFor(p.node, q), nil
 }

@@ -93,6 +93,11 @@ func (c *client) ReadClocks(context.Context) (readings []beacon.ClockReading, er
 	return readings, err
 }
 
+func (c *client) CheckSync(ctx context.Context) error {
+	_, err := c.ReadClocks(ctx)
+	return err
+}
+
 func (c *client) Fetch(_ context.Context, q duty.Query) (value duty.Value, err error) {
 	if !c.reach() {
 		return nil, errNoAnswer

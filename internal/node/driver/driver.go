@@ -148,6 +148,8 @@ func (d *Driver) perform(action engine.Action) {
 		d.checkSum(a)
 	case engine.ReadClocks:
 		d.readClocks()
+	case engine.CheckSync:
+		d.checkSync()
 	case engine.SavePlans:
 		d.writes.push(write{save: &a})
 	case engine.Sign:
