@@ -12,6 +12,6 @@ Case: refused-import-signs-after-restore
 
 **Fix.** Members tell each other the epoch of a sighting. One that did not watch that epoch does not pass the key by itself. Any member's word could not be a veto for all, since one liar would then bar the import for good. A sighting also asks for a backup, and the status advises `pool stop` to an owner who keeps the old client.
 
-**Cost.** One more field in a frame, which v0.3.0 ignores. A liar can hold a member that restarted during the check, until f + 1 others pass it or the pool imports again. A sighting that no running member has still stops nobody.
+**Cost.** One more field in a frame, which v0.3.0 ignores. A liar can hold a member that restarted during the check, until f + 1 others pass it or the pool imports again. For a sighting that no running member has, see [S961](S961.md).
 
 **Test.** `TestOnlyAMemberThatWatchedPassesAKeyThatAnotherSawLive`, and the model's control `ignoresSightings`.

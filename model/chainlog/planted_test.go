@@ -61,6 +61,8 @@ var planted = map[string]string{
 
 	// Rival imports.
 	"ignoresSightings":    "import-check-ignores-a-sighting",
+	"skipsOpening":        "import-check-skips-its-first-epochs",
+	"unreadIsQuiet":       "import-check-takes-unread-for-quiet",
 	"repeatClaimsNothing": "claim-not-for-an-old-import",
 	"passesOnOldReading":  "import-check-on-an-old-reading",
 	"unreadLogIsEmpty":    "import-takes-an-unread-log-for-empty",
@@ -171,7 +173,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, lineages{}} {
+	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, openings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

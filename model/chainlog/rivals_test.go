@@ -21,3 +21,10 @@ func TestSightings(t *testing.T) {
 	expect(t, "a liar", sightings{}, passesBesideALiar)
 	expect(t, "ignoresSightings", sightings{ignoresSightings: true}, staysRefused)
 }
+
+func TestOpenings(t *testing.T) {
+	expect(t, "the rules", openings{}, holds)
+	expect(t, "a gap", openings{}, passesAfterAGap)
+	expect(t, "skipsOpening", openings{skipsOpening: true}, faultsPassNothing)
+	expect(t, "unreadIsQuiet", openings{unreadIsQuiet: true}, faultsPassNothing)
+}

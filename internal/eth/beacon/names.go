@@ -75,7 +75,8 @@ type listedValidator struct {
 	Index     duty.ValidatorIndex `json:"index,string"`
 	Status    ValidatorStatus
 	Validator struct {
-		Pubkey string
+		Pubkey     string
+		Activation duty.Epoch `json:"activation_epoch,string"`
 		Owner
 	}
 }
@@ -128,7 +129,7 @@ func (c *Client) lookUpAt(
 		if !asked {
 			return nil, n.failed(r, errors.New("the answer has a validator that was not asked for"))
 		}
-		found[key] = ValidatorState{entries[i].Index, entries[i].Status, entries[i].Validator.Credentials()}
+		found[key] = ValidatorState{entries[i].Index, entries[i].Status, entries[i].Validator.Credentials(), entries[i].Validator.Activation}
 	}
 	return found, err
 }

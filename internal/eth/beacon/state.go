@@ -37,6 +37,7 @@ type ValidatorState struct {
 	Index       duty.ValidatorIndex
 	Status      ValidatorStatus
 	Credentials deposit.Credentials
+	Activation  duty.Epoch
 }
 
 // Validators looks keys up in the head state. Those that the chain does not know yet are left out.

@@ -47,7 +47,8 @@ func NewGlimpse(marks []byte, holdingOf func(Mark) *Holding) (g Glimpse) {
 }
 
 func (g *Glimpse) pick(h *Holding) int {
-	if h == nil || len(h.Certified) != 1 || len(h.Shares) > 1 || len(h.Pending) > 0 || h.DoppelgangerDetected || h.HandoverWaits != "" {
+	if h == nil || len(h.Certified) != 1 || len(h.Shares) > 1 || len(h.Pending) > 0 || h.DoppelgangerDetected ||
+		h.DoppelgangerMissed || h.HandoverWaits != "" {
 		return 0
 	}
 	at := slices.IndexFunc(g.Looks, h.looksLike)

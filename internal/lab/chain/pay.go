@@ -61,6 +61,10 @@ func (s *server) votePayer(epoch duty.Epoch) func(duty.ValidatorIndex) votePay {
 			ether = 0
 		}
 		vote, landed := s.landed.vote(v, epoch)
+		if !landed && s.registry.hasDoppelganger(v, epoch) {
+			vote.Slot, landed = w.firstSlotOf(epoch), true
+			vote.Target.Root, vote.Head = heads[vote.Slot], heads[vote.Slot]
+		}
 		if pay.included = landed && !slashed; !pay.included {
 			return pay
 		}

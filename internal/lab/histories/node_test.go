@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
 // lie is what is wrong with a beacon node. The empty one is nothing.
@@ -108,4 +109,9 @@ func (n *beaconNode) Liveness(
 		live[index] = len(n.w.signingIn(key, epoch)) > 0
 	}
 	return live, nil
+}
+
+func (n *beaconNode) Rewards(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) ([]beacon.Reward, error) {
+	live, err := n.Liveness(ctx, epoch, indices)
+	return testpool.RewardsOf(live), err
 }

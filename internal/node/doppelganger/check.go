@@ -3,6 +3,7 @@
 // Each import has a check of its own, which begins when sharedb.Contents.Learn stores the import's certificate. Until the
 // check has passed, sharedb.Contents.InService keeps that generation from the signer. A [Checker] asks the beacon node.
 // A member that was down during the check takes the word of f+1 other members instead: see [Verdicts].
+// Without those it reads the check's first epochs from the chain: see [Gaps].
 package doppelganger
 
 import (
@@ -27,6 +28,7 @@ type BeaconNode interface {
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 	// Liveness leaves out each validator of which the node cannot tell yet.
 	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)
+	Rewards(context.Context, duty.Epoch, []duty.ValidatorIndex) ([]beacon.Reward, error)
 }
 
 // ShareDB is what this package asks of a share database. A *sharedb.DB is one.
@@ -41,6 +43,7 @@ type Checker struct {
 	Node    BeaconNode
 	MayPass Gate
 	Peers   *Sightings // or nil
+	Gaps    *Gaps      // or nil
 	Chain   *duty.Chain
 	Now     func() time.Time
 	Log     *slog.Logger
@@ -66,6 +69,7 @@ type observation struct {
 	began     duty.Epoch // the first epoch that was observed
 	from      duty.Epoch // the first of the quiet epochs in a row
 	until     duty.Epoch // the epoch after the last of them
+	opening   span       // those of the check's first epochs that we do not know as quiet yet
 	warned    bool       // we have said why the check cannot pass
 }
 
@@ -75,14 +79,22 @@ func (o observation) mayBeOurOwn(liveIn duty.Epoch) bool {
 	return liveIn == o.began && liveIn >= o.check.OwnFrom
 }
 
+// liveIn returns the verdict on a key that has run elsewhere in an epoch.
+func (o observation) liveIn(epoch duty.Epoch) sharedb.DoppelgangerCheck {
+	return sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: epoch, OwnFrom: o.check.OwnFrom}
+}
+
 // quietIn counts one more quiet epoch. If we did not observe the epoch before, the count starts again.
 func (o observation) quietIn(epoch duty.Epoch) observation {
 	if epoch > o.until {
 		o.from = epoch
 	}
 	o.until = max(o.until, epoch+1)
+	o.opening = o.opening.without(span{o.from, o.until})
 	return o
 }
+
+func (o observation) isLongQuiet() bool { return o.until-o.from >= sharedb.DoppelgangerEpochs }
 
 // checkAgainst fails if a peer has seen the key live in an epoch of the check that we have missed.
 func (o observation) checkAgainst(sightings []duty.Epoch) error {
@@ -119,7 +131,9 @@ func (c *Checker) Poll(ctx context.Context, now duty.Epoch) error {
 		observations[key] = seen
 	}
 	c.observations = observations
-	return errors.Join(c.begin(ctx, inactive), c.observe(ctx))
+	err := errors.Join(c.begin(ctx, inactive), c.readOpenings(ctx), c.observe(ctx))
+	c.Gaps.note(c.observations)
+	return err
 }
 
 func subjectOf(v sharedb.ValidatorShares) subject {
@@ -138,6 +152,7 @@ func (c *Checker) begin(ctx context.Context, keys []tbls.PublicKey) error {
 		if found[key].Status.Active() {
 			first := max(c.epoch, seen.check.Epoch)
 			seen.active, seen.began, seen.from, seen.until = true, first, first, first
+			seen.opening = openingOf(seen.check, max(min(found[key].Activation, c.epoch), seen.idleUntil))
 		} else {
 			seen.idleUntil = c.epoch + 1
 		}
@@ -176,7 +191,11 @@ func (c *Checker) observe(ctx context.Context) error {
 			verdicts[key] = verdict
 		}
 	}
-	// A verdict is for good, so the index behind it is looked up again.
+	return errors.Join(c.conclude(ctx, verdicts), untold)
+}
+
+// conclude saves some verdicts. They are for good, so the index behind each is looked up again.
+func (c *Checker) conclude(ctx context.Context, verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) error {
 	confirmed, err := c.confirmIndices(ctx, slices.Collect(maps.Keys(verdicts)))
 	if err != nil {
 		return err
@@ -185,7 +204,7 @@ func (c *Checker) observe(ctx context.Context) error {
 		_, stands := confirmed[key]
 		return !stands
 	})
-	return errors.Join(c.save(verdicts), untold)
+	return c.save(verdicts)
 }
 
 // count notes whether a validator was live in an epoch, and returns the verdict that follows, if any.
@@ -195,12 +214,12 @@ func (c *Checker) count(key tbls.PublicKey, epoch duty.Epoch, isLive bool) (_ sh
 	case isLive && seen.mayBeOurOwn(epoch):
 		seen.from, seen.until = epoch+1, epoch+1
 	case isLive:
-		return sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: epoch, OwnFrom: seen.check.OwnFrom}, true
+		return seen.liveIn(epoch), true
 	default:
 		seen = seen.quietIn(epoch)
 	}
-	if v, known := c.ShareDB.Contents().Validators[key]; known && seen.until-seen.from >= sharedb.DoppelgangerEpochs {
-		err := cmp.Or(c.MayPass.check(v.Current()), seen.checkAgainst(c.Peers.of(v.Current())))
+	if v, known := c.ShareDB.Contents().Validators[key]; known && seen.isLongQuiet() {
+		err := cmp.Or(c.MayPass.check(v.Current()), seen.checkAgainst(c.Peers.of(v.Current())), seen.checkOpening())
 		reached = err == nil
 		if err != nil && !seen.warned {
 			seen.warned = true

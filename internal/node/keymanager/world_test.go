@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -148,6 +149,7 @@ type member struct {
 	follower *sharesync.ChainFollower
 	status   beacon.ValidatorStatus // of every key, by its node
 	liveIn   map[duty.Epoch]bool    // the same
+	archive  bool                   // its node keeps old states
 
 	nodes map[manifest.Digest]*node // by pool; the world's lock guards them
 
@@ -196,7 +198,7 @@ func (m *member) start(disk *memdisk.Disk) {
 	manager := keymanager.New(keymanager.Config{ShareDB: m.db, Logs: m, Host: m, Log: log})
 	checks := &doppelganger.Checker{
 		ShareDB: m.db, Node: m, MayPass: doppelganger.ByLogs(manager.Env), Chain: m.w.chain, Now: m.Now, Log: log,
-		Peers: &manager.Syncer().Sightings,
+		Peers: &manager.Syncer().Sightings, Gaps: &manager.Syncer().Gaps,
 	}
 	m.follower = &sharesync.ChainFollower{
 		ShareDB: m.db, Node: m, Proofs: manager.Syncer(), Checks: checks, Chain: m.w.chain, Now: m.Now, Log: log,
@@ -421,4 +423,11 @@ func (m *member) Liveness(_ context.Context, epoch duty.Epoch, indices []duty.Va
 		live[index] = m.liveIn[epoch]
 	}
 	return live, nil
+}
+
+func (m *member) Rewards(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) ([]beacon.Reward, error) {
+	if !m.archive {
+		return nil, errors.New("the node has no rewards of that epoch")
+	}
+	return testpool.RewardsOf(must(m.Liveness(ctx, epoch, indices))), nil
 }

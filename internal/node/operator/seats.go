@@ -37,6 +37,7 @@ func (o *operator) onChain(chain *duty.Chain) error {
 		ShareDB: o.shareDB,
 		Node:    o.node,
 		Peers:   &o.keyManager.Syncer().Sightings,
+		Gaps:    &o.keyManager.Syncer().Gaps,
 		MayPass: doppelganger.ByLogs(o.keyManager.Env),
 		Chain:   chain,
 		Now:     o.seams.Now,

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/node/doppelganger"
 	"github.com/splitkey/splitkey/internal/node/sharesync"
 )
@@ -65,6 +66,13 @@ func (r *rig) Liveness(_ context.Context, e duty.Epoch, indices []duty.Validator
 		r.asked()
 	}
 	return map[duty.ValidatorIndex]bool{indices[0]: r.liveIn[e]}, nil
+}
+
+func (r *rig) Rewards(_ context.Context, e duty.Epoch, indices []duty.ValidatorIndex) ([]beacon.Reward, error) {
+	if e+2 > chain.EpochOf(r.slot-r.behind) || e < r.registry[key].Activation {
+		r.Errorf("asked in slot %d for the rewards of epoch %d", r.slot-r.behind, e)
+	}
+	return testpool.RewardsOf(map[duty.ValidatorIndex]bool{indices[0]: r.liveIn[e]}), nil
 }
 
 func (r *rig) Proved(_ context.Context, sharings []*sharedb.CertifiedShare, _ duty.Epoch) []*sharedb.CertifiedShare {

@@ -33,6 +33,7 @@ import (
 type Syncer struct {
 	keyenv.Env
 	Sightings doppelganger.Sightings
+	Gaps      doppelganger.Gaps
 	self      manifest.OperatorRecord
 
 	stale     chan struct{} // signalled when the logs should be followed again

@@ -133,7 +133,7 @@ func CheckAsked(v *validator, size int, named []cluster.OperatorID) error {
 	return conflict(errors.New("another copy of the pool has ordered its import to other members"))
 }
 
-// needsNewImport reports whether a key cannot sign without one: a member has seen it run elsewhere and too few others
+// needsNewImport reports whether a key cannot sign without one: a member says that it may run elsewhere and too few others
 // have passed it, or too few shares are left to deal.
 // Silent members may only be cut off from us, so they count as lost only if the owner leaves them out.
 func (p Pool) needsNewImport(v *validator, leftOut []cluster.OperatorID) bool {
@@ -147,7 +147,7 @@ func (p Pool) needsNewImport(v *validator, leftOut []cluster.OperatorID) bool {
 			lost++
 		}
 	}
-	return k.SawDoppelganger() && !k.HasPassedCheck() || lost > cluster.Tolerated(len(v.Members())) && len(k.Dealers()) == 0
+	return k.MayRunElsewhere() && !k.HasPassedCheck() || lost > cluster.Tolerated(len(v.Members())) && len(k.Dealers()) == 0
 }
 
 // Stop returns the stop that the log lacks for a key, or none. A stop cannot be undone, and the members that hand over

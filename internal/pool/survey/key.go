@@ -181,12 +181,12 @@ func (k *Key) IsOnChain() bool {
 	return found > cluster.Tolerated(len(k.Members()))
 }
 
-// SawDoppelganger reports whether a member has seen the key sign elsewhere, since its last import.
-func (k *Key) SawDoppelganger() bool {
+// MayRunElsewhere reports whether a member has seen the key sign elsewhere since its last import, or can no longer find out.
+func (k *Key) MayRunElsewhere() bool {
 	return slices.ContainsFunc(k.Members(), func(id cluster.OperatorID) bool {
 		h := k.Holdings[id]
 		isOfEarlier := func(g poolstate.Generation) bool { return g.Has(h.Import.Sharing) }
-		return h != nil && h.DoppelgangerDetected && !slices.ContainsFunc(k.Generations[:k.LastImport()], isOfEarlier)
+		return h != nil && (h.DoppelgangerDetected || h.DoppelgangerMissed) && !slices.ContainsFunc(k.Generations[:k.LastImport()], isOfEarlier)
 	})
 }
 

@@ -54,7 +54,9 @@ const (
 // AboutBlockedChecks says what to do about members that cannot run the doppelganger check.
 const AboutBlockedChecks = "The check needs liveness requests, which their beacon nodes refuse. " +
 	"An imported key signs only once f+1 of its members have run the check. " +
-	"Ask those operators to " + beacon.LivenessAdvice + ". No new import is needed."
+	"Ask those operators to " + beacon.LivenessAdvice + ". No new import is needed. " +
+	"But members that have missed the check's first two epochs need a node that still has those epochs' rewards: " +
+	"without one, import the keys again."
 
 // What the chain says.
 var (

@@ -1,0 +1,61 @@
+package virtual_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+)
+
+// All members are restored to before their doppelganger check, and the old client is silent from then on.
+func TestARestoreOfAllMembersChangesNoVerdictOnAnImport(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ wasLive, pruned bool }{
+		"the key was quiet":                         {},
+		"the key was live":                          {wasLive: true},
+		"the key was live, and no node still knows": {wasLive: true, pruned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := oneImport()
+			options.Scenario = "{validators: 1, slots_per_epoch: 4, slots: 128, proposal_share: 0}"
+			virtual.Run(t, options, func(n *virtual.Network) {
+				n.RunTo(0.7)
+				secret := keyOnTheChain(n)
+				setLive := func(live bool) {
+					if err := n.Lab.SetElsewhere(n.T.Context(), secret.PublicKey(), live); err != nil {
+						n.T.Fatal(err)
+					}
+				}
+				setLive(c.wasLive)
+				n.Pool.Do(importWith(secret, duty.Watermark{}))
+				restore := takeImages(n, 1, 2, 3, 4)
+				n.RunTo(40.5)
+				killAll(n, 1, 2, 3, 4)
+				setLive(false)
+				n.RunTo(48.5)
+				before := len(votesOfTheImport(n))
+				for _, o := range n.Operators() {
+					if c.pruned {
+						o.Nodes[0].Use(virtual.On("/rewards/attestations/", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+							http.NotFound(w, r)
+						}))
+					}
+				}
+				restore()
+				startAll(n, 1, 2, 3, 4)
+				n.RunTo(72.5)
+				if signs := len(votesOfTheImport(n)) > before; signs == c.wasLive {
+					n.T.Fatalf("the committee signs: %v", signs)
+				}
+				if c.wasLive {
+					n.Pool.Do(importWith(secret, duty.Watermark{}))
+					if n.RunTo(128); len(votesOfTheImport(n)) == 0 {
+						n.T.Error("the key does not sign after a second import")
+					}
+				}
+			})
+		})
+	}
+}

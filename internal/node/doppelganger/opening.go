@@ -1,0 +1,118 @@
+package doppelganger
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// A check passes only if its first epochs, the opening, were quiet. A vote in those gets the import refused, and the owner
+// may then leave the old client running. Every member that saw the vote can be down or restored, but the chain remembers it.
+// So a member that has missed an epoch of the opening reads that epoch's rewards, and waits if no node has them.
+
+// span is the epochs from one up to, but not including, another.
+type span struct{ from, until duty.Epoch }
+
+func (s span) isEmpty() bool { return s.from >= s.until }
+
+// without takes off the span's first epochs, as far as they lie in another.
+func (s span) without(other span) span {
+	if other.from <= s.from {
+		s.from = max(s.from, other.until)
+	}
+	return s
+}
+
+// openingOf returns the first epochs of a check, for a validator that has duties from an epoch on.
+// It has none in which our own committee can have voted.
+func openingOf(check sharedb.DoppelgangerCheck, active duty.Epoch) span {
+	from := max(check.Epoch, active)
+	ownFrom := max(check.OwnFrom, active+sharedb.DoppelgangerEpochs)
+	return span{from, min(from+sharedb.DoppelgangerEpochs, ownFrom)}
+}
+
+func (o observation) checkOpening() error {
+	if o.opening.isEmpty() {
+		return nil
+	}
+	return fmt.Errorf("we have missed epoch %d of its check, and no beacon node tells that epoch's rewards: "+
+		"add one that keeps old states, or have its pool import it again", o.opening.from)
+}
+
+// readOpenings asks for the first missed epoch of each opening, once that is too old for a liveness request.
+func (c *Checker) readOpenings(ctx context.Context) error {
+	missed := map[duty.Epoch]map[duty.ValidatorIndex]tbls.PublicKey{}
+	for key, seen := range c.observations {
+		if epoch := seen.opening.from; !seen.opening.isEmpty() && epoch+1 < c.epoch {
+			if missed[epoch] == nil {
+				missed[epoch] = map[duty.ValidatorIndex]tbls.PublicKey{}
+			}
+			missed[epoch][seen.index] = key
+		}
+	}
+	// A node may take long to replay an old state, and the other checks need their liveness request in this poll.
+	timed, cancel := context.WithTimeout(ctx, 2*c.Chain.SlotLength)
+	defer cancel()
+	verdicts := map[tbls.PublicKey]sharedb.DoppelgangerCheck{}
+	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(missed))) {
+		rewards, err := c.Node.Rewards(timed, epoch, slices.Sorted(maps.Keys(missed[epoch])))
+		if err != nil {
+			c.Log.Debug("cannot read an epoch of a doppelganger check", "epoch", epoch, "error", err)
+			continue
+		}
+		for _, reward := range rewards {
+			key, asked := missed[epoch][reward.Index]
+			switch seen := c.observations[key]; {
+			case !asked:
+			case reward.Source < 0 && reward.Target < 0: // without finality a vote earns zero
+				seen.opening = seen.opening.without(span{epoch, epoch + 1})
+				c.observations[key] = seen
+			default:
+				verdicts[key] = seen.liveIn(epoch)
+			}
+		}
+	}
+	return c.conclude(ctx, verdicts)
+}
+
+// Gaps has the keys that have been quiet for long enough, and wait because we know nothing of an epoch of their opening.
+// The zero value is ready, and is safe for concurrent use.
+type Gaps struct {
+	mu   sync.Mutex
+	keys map[tbls.PublicKey]sharedb.DoppelgangerCheck
+}
+
+// Has reports whether an import's check is one of them.
+func (g *Gaps) Has(imported *sharedb.CertifiedShare) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	check, waits := g.keys[imported.PublicKey]
+	return waits && check == imported.Doppelganger
+}
+
+// Count returns how many there are.
+func (g *Gaps) Count() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.keys)
+}
+
+func (g *Gaps) note(observations map[tbls.PublicKey]observation) {
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.keys = map[tbls.PublicKey]sharedb.DoppelgangerCheck{}
+	for key, seen := range observations {
+		if seen.isLongQuiet() && !seen.opening.isEmpty() {
+			g.keys[key] = seen.check
+		}
+	}
+}
