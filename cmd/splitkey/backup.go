@@ -25,7 +25,7 @@ The operator may be running. FILE is encrypted with the vault's password, which 
 Settings that only flags or variables give are not in it.
 After each change of its shares, the operator's status asks for a backup until this command has run.
 FILE is replaced only if it is an earlier backup of this operator: one with a share that keys.vault lacks is kept.
-So is one with an erased share, while the running operator has validators that cannot sign, or a peer that lacks shares.
+So is one with an erased share, unless the operator runs, its validators can sign, and no peer lacks shares.
 "splitkey restore" makes an operator's folder from FILE.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -37,9 +37,10 @@ So is one with an erased share, while the running operator has validators that c
 			if err != nil {
 				return err
 			}
-			backUp, inOutage := operator.BackUp, o.inOutage(cmd.Context())
-			if inOutage {
-				backUp = operator.BackUpInOutage
+			runs, inOutage := o.committeesHealth(cmd.Context())
+			backUp := operator.BackUp
+			if runs && !inOutage {
+				backUp = operator.BackUpWhileHealthy
 			}
 			copied, err := backUp(o.dir, args[0], password)
 			if err != nil {
@@ -68,14 +69,14 @@ So is one with an erased share, while the running operator has validators that c
 	return cmd
 }
 
-// inOutage reports whether an operator runs, and cannot say that its committees have enough members.
-func (o *options) inOutage(ctx context.Context) bool {
+// committeesHealth reports whether an operator runs, and whether it then cannot say that its committees have enough members.
+func (o *options) committeesHealth(ctx context.Context) (runs, inOutage bool) {
 	client, err := operator.Find(o.dir)
 	if err != nil {
-		return false
+		return false, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	overview, err := client.Overview(ctx)
-	return err != nil || overview.MayLackAThreshold()
+	return true, err != nil || overview.MayLackAThreshold()
 }

@@ -12,6 +12,6 @@ Case: backup-replaces-the-last-threshold
 
 **Fix.** While the running operator has validators with too many failing members, or hears no member, or does not answer, the command keeps a file that has an erased share. It says to keep the other backups.
 
-**Cost.** Such a backup fails until it is given another name. A stopped operator knows nothing of its peers, and replaces the file as before.
+**Cost.** Such a backup fails until it is given another name. For a stopped operator, see [L963](L963.md).
 
 **Test.** `TestInAnOutageNoBackupWithAnErasedShareIsReplaced`.

@@ -1,13 +1,15 @@
-# L963: a stopped operator's backup replaces the file that its peers need
+# L963: a stopped operator's backup replaced the file that its peers needed
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The author of the fix for [L586](L586.md), as what that fix leaves.
 
-**How it shows.** After a refresh two members come back from old backups. A third is stopped, and its backup overwrites the old shares.
+**How it showed.** After a refresh two members came back from old backups. A third was stopped, and its backup overwrote the old shares.
 
-**Cause.** A stopped operator knows nothing of its peers.
+**Cause.** A stopped operator knows nothing of its peers, and the command took that for health.
 
-**Fix.** Not tried.
+**Fix.** A file with an erased share is kept by default. Only a running operator's word that its committees are well lets the command replace it.
 
-**Test.** `TestAStoppedOperatorKeepsTheBackupThatItsPeersNeed`, which is expected to fail.
+**Cost.** After a resharing, a stopped operator's backup needs another name.
+
+**Test.** `TestAStoppedOperatorKeepsTheBackupThatItsPeersNeed`.

@@ -10,7 +10,7 @@ Case: old-import-gets-no-claim
 
 **Cause.** `planClaims` left out every key that the final log had.
 
-**Fix.** An import claims each given key whose claim is not the pool's, and waits until that is final. Only the whole key can write a claim, so the migration cannot: the owner must repeat the import.
+**Fix.** An import claims each given key whose claim is not the pool's, and waits until that is final. For an owner who does not repeat the import, see [S960](S960.md).
 
 **Cost.** A claim's gas for each such key, and a wait for finality.
 

@@ -18,7 +18,8 @@ type imports struct {
 	counts      int8 // the highest count of the claim
 	lyingNode   bool // a command's node may call any claim final
 	firstIsDead bool // the operators of the first pool are gone, so nothing is dealt there
-	// beforeClaims has the key in the first pool already, with no claim. Its owner repeats that import before any other.
+	// beforeClaims has the key in the first pool already, with no claim. Its owner repeats that import, or migrates
+	// that pool, before any other. The members' claim that a migration writes stands in for the cell.
 	beforeClaims bool
 
 	noClaim        bool
@@ -32,7 +33,8 @@ type imports struct {
 	reusesClaim    bool // the fold takes an import for a claim that it has stopped
 	twoImports     bool // the fold takes a further import as a first one, as a forked log does
 
-	repeatClaimsNothing bool // an import claims no key that its pool has already
+	repeatClaimsNothing    bool // an import claims no key that its pool has already
+	migrationClaimsNothing bool // a migration writes no members' claim
 }
 
 const (
@@ -112,6 +114,7 @@ func (m imports) commandSteps(s importState, c cell, step stepper[importState]) 
 			return
 		}
 		step(func(s *importState) { s.repeated = s.wasFinal&mine != 0 || m.repeatClaimsNothing }, "the repeated import ends")
+		step(func(s *importState) { s.repeated = s.wasFinal&mine != 0 || m.migrationClaimsNothing }, "the migration ends")
 	}
 	if s.wasSeen&(1<<(c.count-1)) != 0 {
 		step(func(s *importState) { s.claims |= mine }, "a command signs claim %d for pool %d", c.count, c.holder)

@@ -60,13 +60,14 @@ var planted = map[string]string{
 	"noVoidClaim":    "claim-unused-has-no-stop",
 
 	// Rival imports.
-	"ignoresSightings":    "import-check-ignores-a-sighting",
-	"skipsOpening":        "import-check-skips-its-first-epochs",
-	"unreadIsQuiet":       "import-check-takes-unread-for-quiet",
-	"repeatClaimsNothing": "claim-not-for-an-old-import",
-	"passesOnOldReading":  "import-check-on-an-old-reading",
-	"unreadLogIsEmpty":    "import-takes-an-unread-log-for-empty",
-	"passesUnderMandate":  "import-check-ignores-a-mandate",
+	"ignoresSightings":       "import-check-ignores-a-sighting",
+	"skipsOpening":           "import-check-skips-its-first-epochs",
+	"unreadIsQuiet":          "import-check-takes-unread-for-quiet",
+	"migrationClaimsNothing": "claim-not-at-the-migration",
+	"repeatClaimsNothing":    "claim-not-for-an-old-import",
+	"passesOnOldReading":     "import-check-on-an-old-reading",
+	"unreadLogIsEmpty":       "import-takes-an-unread-log-for-empty",
+	"passesUnderMandate":     "import-check-ignores-a-mandate",
 
 	// Watermarks.
 	"anySource":     "vote-with-any-source",

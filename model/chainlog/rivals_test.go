@@ -13,6 +13,7 @@ func TestRivalImports(t *testing.T) {
 func TestAnImportFromBeforeClaims(t *testing.T) {
 	expect(t, "the rules", imports{counts: 5, beforeClaims: true}, holds)
 	expect(t, "another pool", imports{counts: 5, beforeClaims: true}, importedAgain)
+	expect(t, "migrationClaimsNothing", imports{counts: 5, beforeClaims: true, migrationClaimsNothing: true}, oneCommittee)
 	expect(t, "repeatClaimsNothing", imports{counts: 5, beforeClaims: true, repeatClaimsNothing: true}, oneCommittee)
 }
 

@@ -53,6 +53,7 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, ShowExits)
 	checkStep(t, Exit)
 	checkStep(t, TopUp)
+	checkStep(t, SignClaim)
 	checkStep(t, ListSuspects)
 	checkStep(t, Accuse)
 	checkStep(t, ListCeremonies)

@@ -15,13 +15,13 @@ func TestInAnOutageNoBackupWithAnErasedShareIsReplaced(t *testing.T) {
 		o := n.Operator(1)
 		file := filepath.Join(o.Dir, "backup")
 		n.RunTo(0.8)
+		must(operator.BackUpWhileHealthy(o.Dir, file, passwordOf(o)))
 		must(operator.BackUp(o.Dir, file, passwordOf(o)))
-		must(operator.BackUpInOutage(o.Dir, file, passwordOf(o)))
 		n.Pool.Do(refreshAll)
 		n.RunTo(30)
-		if _, err := operator.BackUpInOutage(o.Dir, file, passwordOf(o)); err == nil || !strings.Contains(err.Error(), "erased shares") {
+		if _, err := operator.BackUp(o.Dir, file, passwordOf(o)); err == nil || !strings.Contains(err.Error(), "erased shares") {
 			n.T.Errorf("the backup says %v", err)
 		}
-		must(operator.BackUp(o.Dir, file, passwordOf(o)))
+		must(operator.BackUpWhileHealthy(o.Dir, file, passwordOf(o)))
 	})
 }

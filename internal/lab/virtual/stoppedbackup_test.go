@@ -4,14 +4,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 func TestAStoppedOperatorKeepsTheBackupThatItsPeersNeed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "L963", `the backup with the old shares was replaced`)
 	virtual.Run(t, virtual.Options{Scenario: "{validators: 2, slots_per_epoch: 4, slots: 32}", Allow: mayMissDuties}, func(n *virtual.Network) {
 		o := n.Operator(1)
 		file := filepath.Join(o.Dir, "backup")

@@ -31,14 +31,17 @@ type Backup struct {
 
 // BackUp copies an operator's vault and settings to a file, opens that copy, and notes what it holds.
 // The operator may be running. BackUp replaces only an earlier backup of the same operator.
+//
+// It replaces no file that has an erased share. Other members may have lost the newest shares, and only older ones can
+// then bring the key back.
 func BackUp(dir, path string, password vault.Password) (Backup, error) {
-	return backUp(dir, path, password, false)
+	return backUp(dir, path, password, true)
 }
 
-// BackUpInOutage is BackUp while some of the operator's validators cannot sign. Their newest shares may be lost at other
-// members, and only older ones can then bring them back. So it replaces no file that has an erased share.
-func BackUpInOutage(dir, path string, password vault.Password) (Backup, error) {
-	return backUp(dir, path, password, true)
+// BackUpWhileHealthy is BackUp for an operator that has just said that each of its committees has enough shares.
+// It also replaces a file that has erased shares.
+func BackUpWhileHealthy(dir, path string, password vault.Password) (Backup, error) {
+	return backUp(dir, path, password, false)
 }
 
 func backUp(dir, path string, password vault.Password, keepsErased bool) (Backup, error) {
@@ -158,7 +161,8 @@ func checkReplaceable(
 			"Keep it, and restore it if this operator is back from an old disk", sharedb.File)
 	}
 	if keepsErased && present.HasErasedAnyOf(other) {
-		return errors.New("it has erased shares, which may yet be needed while some validators cannot sign or a peer lacks shares. Keep it until that ends")
+		return errors.New("it has erased shares, which may yet be needed. " +
+			"Keep it until this operator runs, all of its validators can sign, and no peer lacks shares")
 	}
 	return nil
 }

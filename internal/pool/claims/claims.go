@@ -4,6 +4,9 @@
 // A pool deals a key's first import only once it holds that claim for good, and releases it only once it can never sign
 // for the key again. Nothing is kept on disk: a command that is killed reads the claims again, and sends what they lack.
 // model/chainlog has the search.
+//
+// A pool may have a key from before claims, and lack the whole key. It then writes the members' claim, under a key that
+// comes from one signature of the validator. That claim stands in for the whole key's while nobody holds that.
 package claims
 
 import (
@@ -11,6 +14,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -18,6 +22,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/pool/sender"
 )
 
@@ -31,20 +36,47 @@ func HolderOf(lane anchor.Lane) anchor.Holder { return anchor.Holder(lane[:]) }
 type Key struct {
 	Public tbls.PublicKey
 
-	signer wallet.Key
-	ours   anchor.Holder
-	claim  anchor.Claim
-	stuck  anchor.Claim // another pool's, which the owner has told us to release
+	signer  wallet.Key // of the claim that Take writes
+	members wallet.Key // of the members' claim
+	ours    anchor.Holder
+	reading
+	stuck reading // another pool's, which the owner has told us to release
 }
 
-// Address returns where the claim lies. Only the whole key derives that.
-func (k *Key) Address() duty.Address { return k.signer.Address() }
+// reading is a key's claims at one block.
+type reading struct {
+	claim anchor.Claim // the one that counts
+	own   anchor.Claim // the signer's
+}
+
+func readingOf(own, members anchor.Claim) reading {
+	if !own.Held() && members.Held() {
+		return reading{members, own}
+	}
+	return reading{own, own}
+}
+
+// holding returns the key of the claim that counts.
+func (k *Key) holding() wallet.Key {
+	if k.claim != k.own {
+		return k.members
+	}
+	return k.signer
+}
+
+// Address returns where this pool's claim lies, or would. No public fact derives that.
+func (k *Key) Address() duty.Address {
+	if k.Ours() {
+		return k.holding().Address()
+	}
+	return k.signer.Address()
+}
 
 // Ours reports whether this pool holds the claim.
 func (k *Key) Ours() bool { return k.claim.Holder == k.ours }
 
 // Taken reports whether another pool holds the claim, and the owner has not called it stuck.
-func (k *Key) Taken() bool { return k.claim.Held() && !k.Ours() && k.claim != k.stuck }
+func (k *Key) Taken() bool { return k.claim.Held() && !k.Ours() && k.reading != k.stuck }
 
 // CallStuck has Take release the claim that another pool holds now, and reports whether there is one.
 // It covers no later claim, so that two such commands cannot both get the key.
@@ -52,7 +84,7 @@ func (k *Key) CallStuck() bool {
 	if !k.Taken() {
 		return false
 	}
-	k.stuck = k.claim
+	k.stuck = k.reading
 	return true
 }
 
@@ -62,13 +94,13 @@ type Goal func(*Key) []anchor.Claim
 // Take is the goal of an import. It gives up a key that is Taken.
 func Take(k *Key) []anchor.Claim {
 	switch {
-	case k.Ours() || k.Taken():
+	case k.own.Holder == k.ours || k.Taken():
 		return nil
-	case k.claim.Held():
-		released := k.claim.Next(anchor.Holder{})
+	case k.own.Held():
+		released := k.own.Next(anchor.Holder{})
 		return []anchor.Claim{released, released.Next(k.ours)}
 	}
-	return []anchor.Claim{k.claim.Next(k.ours)}
+	return []anchor.Claim{k.own.Next(k.ours)}
 }
 
 // Release is the goal of a stop. It leaves another pool's claim alone.
@@ -90,9 +122,27 @@ func Open(ctx context.Context, s *sender.Sender, secrets []*tbls.SecretKey) (_ *
 	ours := HolderOf(s.Log.Head().Lane.ID)
 	for _, secret := range secrets {
 		whole := secret.Bytes()
-		keys = append(keys, &Key{Public: secret.PublicKey(), signer: wallet.ClaimKey(whole[:]), ours: ours})
+		signed := secret.Sign(keyapi.ClaimMessage())
+		keys = append(keys, &Key{Public: secret.PublicKey(), signer: wallet.ClaimKey(whole[:]), members: membersKey(signed), ours: ours})
 		clear(whole[:])
 	}
+	return open(ctx, s, keys)
+}
+
+// OpenByMembers is Open for the members' claims alone. It takes each validator's signature on keyapi.ClaimMessage.
+func OpenByMembers(ctx context.Context, s *sender.Sender, signed map[tbls.PublicKey]tbls.Signature) (_ *Book, keys []*Key, _ error) {
+	for _, public := range slices.SortedFunc(maps.Keys(signed), tbls.PublicKey.Compare) {
+		signer := membersKey(signed[public])
+		keys = append(keys, &Key{Public: public, signer: signer, members: signer, ours: HolderOf(s.Log.Head().Lane.ID)})
+	}
+	return open(ctx, s, keys)
+}
+
+func membersKey(signed tbls.Signature) wallet.Key {
+	return wallet.DeriveKey(signed[:], "splitkey members' claim key")
+}
+
+func open(ctx context.Context, s *sender.Sender, keys []*Key) (_ *Book, _ []*Key, err error) {
 	b := &Book{sender: s}
 	if b.chainID, err = s.Node.ChainID(ctx); err == nil {
 		_, err = b.readHead(ctx, keys)
@@ -123,7 +173,11 @@ func (b *Book) calls(goal Goal, keys []*Key) []anchor.Call {
 	var signed []anchor.SignedClaim
 	for _, k := range keys {
 		for _, claim := range goal(k) {
-			signed = append(signed, k.signer.SignClaim(b.chainID, claim))
+			signer := k.signer
+			if !claim.Held() {
+				signer = k.holding()
+			}
+			signed = append(signed, signer.SignClaim(b.chainID, claim))
 		}
 	}
 	return inCalls(signed)
@@ -143,15 +197,22 @@ func (b *Book) readHead(ctx context.Context, keys []*Key) (execution.Block, erro
 	}
 	claims, err := b.read(ctx, keys, head)
 	for i, claim := range claims {
-		keys[i].claim = claim
+		keys[i].reading = claim
 	}
 	return head, err
 }
 
-func (b *Book) read(ctx context.Context, keys []*Key, at execution.Block) ([]anchor.Claim, error) {
-	addresses := make([]duty.Address, len(keys))
-	for i, k := range keys {
-		addresses[i] = k.signer.Address()
+func (b *Book) read(ctx context.Context, keys []*Key, at execution.Block) (readings []reading, _ error) {
+	var addresses []duty.Address
+	for _, k := range keys {
+		addresses = append(addresses, k.signer.Address(), k.members.Address())
 	}
-	return b.sender.Node.Claims(ctx, addresses, at)
+	claims, err := b.sender.Node.Claims(ctx, addresses, at)
+	if err != nil {
+		return nil, err
+	}
+	for pair := range slices.Chunk(claims, 2) {
+		readings = append(readings, readingOf(pair[0], pair[1]))
+	}
+	return readings, nil
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 )
 
@@ -65,7 +64,7 @@ func (b *Book) await(ctx context.Context, goal Goal, keys []*Key) error {
 // sighting is the first head that has shown some claims.
 type sighting struct {
 	block  execution.Block
-	claims []anchor.Claim
+	claims []reading
 }
 
 func (b *Book) look(ctx context.Context, goal Goal, keys []*Key, seen *sighting) (isOver bool, _ error) {
@@ -73,13 +72,13 @@ func (b *Book) look(ctx context.Context, goal Goal, keys []*Key, seen *sighting)
 	if err != nil {
 		return false, err
 	}
-	var claims []anchor.Claim
+	var claims []reading
 	lacks, releases := false, false
 	for _, k := range keys {
 		if len(goal(k)) > 0 {
 			lacks, releases = true, releases || k.claim.Held()
 		}
-		claims = append(claims, k.claim)
+		claims = append(claims, k.reading)
 	}
 	if lacks && !releases {
 		return true, nil

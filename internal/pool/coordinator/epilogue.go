@@ -38,7 +38,7 @@ func (c *command) foreseeEpilogue(deadEnd *poollog.Decided) error {
 }
 
 // finishMigration adds the epilogue to a lane that is open, unless it has one that says as much, and waits for finality.
-// That is left to the folder that has the hot key.
+// It then claims the imported keys. Both are left to the folder that has the hot key.
 func (c *command) finishMigration(deadEnd *poollog.Decided) error {
 	if c.CheckHotKey() != nil {
 		return c.settle()
@@ -62,7 +62,7 @@ func (c *command) finishMigration(deadEnd *poollog.Decided) error {
 	if scout, err := c.log.Scout(c.ctx); err != nil || scout.Lacks(deadEnd) {
 		return cmp.Or(err, errors.New("the pool is migrated, but the chain lacks the old log's epilogue: run this command again"))
 	}
-	return nil
+	return c.claimOldImports()
 }
 
 // HasDeadEnd reports whether a migrated pool's lane is known to have what stops a disk image that runs v0.2.0.
