@@ -39,8 +39,8 @@ func slashingImportCommand(o *options) *cobra.Command {
 		Short: "From now on, refuse to sign anything that could conflict with a history",
 		Long: `Add a history to the slashing store and to the vault, while the operator is stopped.
 An import can only raise low watermarks, and cannot be undone.
-So the command asks first if the history reaches into the future, or if no beacon node can say what the present slot
-is.`,
+So the command asks first if the history reaches into the future, if it has a source that the chain has not justified,
+or if no beacon node can tell.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	// Lets a script run this. Off, since a history from the future stops its validators until then, and cannot be
@@ -87,14 +87,23 @@ func (o *options) confirmIfFuture(cmd *cobra.Command, record manifest.OperatorRe
 	if err != nil {
 		return err
 	}
-	now, err := fenceNow(cmd.Context(), config, record)
+	ctx, cancel := context.WithTimeout(cmd.Context(), cli.ChainTimeout)
+	defer cancel()
+	now, err := readPresent(ctx, config, record)
+	var source duty.Epoch
+	if err == nil && watermark.Source > 0 && now.fence.Covers(watermark) {
+		source, err = now.nextSource(ctx)
+	}
 	switch {
 	case err != nil:
 		cmd.PrintErrf("The history cannot be compared with the present: %v\n", err)
-	case now.Covers(watermark):
-		return nil
+	case !now.fence.Covers(watermark):
+		cmd.PrintErrf("The history reaches into the future: this is epoch %d, slot %d.\n", now.fence.Target-1, now.fence.Slot-1)
+	case watermark.Source > source:
+		cmd.PrintErrf("The chain has justified nothing after epoch %d. With this history, its validators attest no more here "+
+			"until it justifies epoch %d or a later one.\n", source, watermark.Source)
 	default:
-		cmd.PrintErrf("The history reaches into the future: this is epoch %d, slot %d.\n", now.Target-1, now.Slot-1)
+		return nil
 	}
 	return cli.Confirm(cmd, fmt.Sprintf("forbid all before source epoch %d, target epoch %d and slot %d, "+
 		"which cannot be undone", watermark.Source, watermark.Target, watermark.Slot), "forbid")
@@ -114,8 +123,8 @@ func (o *options) importHistory(cmd *cobra.Command, history watermarks) error {
 		return err
 	}
 	highest := highestOf(history)
-	cli.Say(cmd, "Imported the history of %s. It forbids nothing from target epoch %d and slot %d on.",
-		cli.Counted(len(history), "validator"), highest.Target, highest.Slot)
+	cli.Say(cmd, "Imported the history of %s. It forbids nothing from source epoch %d, target epoch %d and slot %d on.",
+		cli.Counted(len(history), "validator"), highest.Source, highest.Target, highest.Slot)
 	cli.Say(cmd, "Run `splitkey backup` now: an older backup lacks this history.")
 	return nil
 }
@@ -166,9 +175,11 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 	}
 	var fence duty.Watermark
 	if !diskOnly {
-		if fence, err = fenceNow(cmd.Context(), config, record); err != nil {
+		now, err := readPresent(cmd.Context(), config, record)
+		if err != nil {
 			return err
 		}
+		fence = now.fence
 	}
 	for key, v := range db.Contents().Validators {
 		for _, held := range v.Generations {
@@ -216,22 +227,27 @@ func (o *options) addStore(history watermarks) error {
 	return err
 }
 
-// fenceNow returns the fence of an operator that starts at this moment, by its clock or by its beacon node if that is
-// later.
-func fenceNow(ctx context.Context, config operator.Config, record manifest.OperatorRecord) (duty.Watermark, error) {
+// present is this moment, by an operator's clock or by its beacon node if that is later.
+type present struct {
+	node  *beacon.Client
+	chain *duty.Chain
+	fence duty.Watermark // of an operator that starts now
+}
+
+func readPresent(ctx context.Context, config operator.Config, record manifest.OperatorRecord) (present, error) {
 	if record.ChainSpec().IsZero() {
-		return duty.Watermark{}, operator.ErrNoChainSpec
+		return present{}, operator.ErrNoChainSpec
 	}
 	node, err := beacon.New(config.Beacon...)
 	if err != nil {
-		return duty.Watermark{}, err
+		return present{}, err
 	}
 	node.Require(record.Network, record.ChainSpec())
 	ctx, cancel := context.WithTimeout(ctx, cli.ChainTimeout)
 	defer cancel()
 	chain, err := node.Chain(ctx)
 	if err != nil {
-		return duty.Watermark{}, fmt.Errorf("cannot learn the network, so nothing was changed: %w", err)
+		return present{}, fmt.Errorf("cannot learn the network, so nothing was changed: %w", err)
 	}
 	readings, err := node.ReadClocks(ctx)
 	latest := time.Now()
@@ -242,8 +258,25 @@ func fenceNow(ctx context.Context, config operator.Config, record manifest.Opera
 	}
 	// A history is for good, so one node's clock must not carry it into the future.
 	if ahead := time.Until(latest); ahead > chain.SlotLength+time.Second {
-		return duty.Watermark{}, fmt.Errorf("a beacon node's clock is %v ahead of ours, so nothing was changed: "+
+		return present{}, fmt.Errorf("a beacon node's clock is %v ahead of ours, so nothing was changed: "+
 			"`splitkey doctor` says which", ahead.Round(time.Second))
 	}
-	return recovery.WorstCase(chain, latest, config.MaxClockSkew), err
+	return present{node, chain, recovery.WorstCase(chain, latest, config.MaxClockSkew)}, err
+}
+
+// nextSource returns the source to expect of the first votes over the fence. That is the fence's own while the chain
+// justifies each epoch, and otherwise the source of a vote now.
+func (p present) nextSource(ctx context.Context) (duty.Epoch, error) {
+	slot, _ := p.chain.SlotAt(time.Now())
+	epoch := p.chain.EpochOf(slot)
+	value, err := p.node.Fetch(ctx, duty.Query{Kind: duty.KindAttestation, Slot: slot, SeparatePayload: p.chain.RulesIn(epoch).SeparatePayload})
+	vote, _ := value.(duty.Attestation)
+	source := vote.Source.Epoch
+	if err != nil { // as when the node's clock is in another slot
+		source, err = p.node.Justified(ctx, epoch)
+	}
+	if source+1 >= epoch {
+		source = p.fence.Source
+	}
+	return source, err
 }

@@ -1,13 +1,17 @@
 # L631: a node that says "failed" of a sound transaction causes a second payment
 
-**Status.** Open.
+**Status.** Fixed beside an honest fallback, and for a false status alone. Open for an only node that forges a whole story.
 
 **Found by.** The author of the fix for [L601](L601.md), as what that fix leaves.
 
-**How it shows.** A node turns the status of each receipt to 0. The wallet pays for the call twice, and then gives up. For a record, the node must hide that from the log too.
+**How it showed.** A node turned the status of each receipt to 0, and the wallet paid twice. By reading, a forged log in which a record is void could cause three payments.
 
-**Cause.** A failed receipt buys one more nonce, since a reorg can make an estimate too low. Nothing proves a receipt.
+**Cause.** Any failed receipt bought one more nonce, and any void copy another sending, on one node's word.
 
-**Fix.** Not tried.
+**Fix.** Only a receipt that shows a lack of gas buys a nonce, and any other node's good receipt overrules it. A void record is not sent again while another node with a recent head has a different log.
 
-**Test.** `TestAFalseReceiptCostsNoSecondPayment`, which is expected to fail.
+**What is left.** A reorg really can leave a transaction short of gas, or put two records in the wrong order, and the tests of reorgs demand that the command then pays again. A lying only node can give, answer for answer, what an honest one gives after such a reorg. Nothing that an execution node says is signed, so no rule of ours tells the two apart. It would take a light client of the beacon chain.
+
+**Cost.** One request to each fallback after a failed receipt, and two before a void record is sent again. A fallback on another branch ends such a command after five minutes, with both nodes' names.
+
+**Test.** `TestAFalseReceiptCostsNoSecondPayment`, `TestAFallbackOverrulesAForgedLackOfGas` and `TestAVoidRecordIsPaidForAgainOnlyIfNoNodeDisputesTheLog`. Expected to fail: `TestAnOnlyNodeThatForgesALackOfGasCostsNoSecondPayment`.

@@ -44,12 +44,17 @@ func MayLackState(err error) bool {
 // HasLatestTip reports whether a lane ends in a tip as of the node's latest block. It takes one small request.
 // A failure counts as a no, since the Read that follows a no says what is wrong.
 func (c *Client) HasLatestTip(ctx context.Context, lane anchor.Lane, tip anchor.Tip) bool {
-	var answer Data
-	if c.call(ctx, &answer, "eth_call", NewMessage(anchor.TipCall(lane)), "latest") != nil {
-		return false
-	}
-	latest, err := anchor.DecodeTip(answer)
+	latest, err := c.LatestTip(ctx, lane)
 	return err == nil && latest == tip
+}
+
+// LatestTip returns a lane's tip as of the node's latest block.
+func (c *Client) LatestTip(ctx context.Context, lane anchor.Lane) (anchor.Tip, error) {
+	var answer Data
+	if err := c.call(ctx, &answer, "eth_call", NewMessage(anchor.TipCall(lane)), "latest"); err != nil {
+		return anchor.Tip{}, err
+	}
+	return anchor.DecodeTip(answer)
 }
 
 func (c *Client) laterTip(ctx context.Context, lane anchor.Lane, at Block, refusal error) (anchor.Tip, error) {

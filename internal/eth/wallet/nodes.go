@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 )
 
@@ -76,4 +77,17 @@ func (w *Wallet) broadcast(ctx context.Context, signed []byte) error {
 		return nil
 	}
 	return errors.Join(failures...)
+}
+
+// receipt goes by the wallet's node, unless that says that a transaction has failed, and another says that it has not.
+func (w *Wallet) receipt(ctx context.Context, hash duty.Root) (_ execution.Receipt, found bool, _ error) {
+	receipt, found, err := w.node.Receipt(ctx, hash)
+	if found && receipt.Status != 1 {
+		for _, node := range w.nodes()[1:] {
+			if other, found, _ := node.Receipt(ctx, hash); found && other.Status == 1 {
+				return other, true, nil
+			}
+		}
+	}
+	return receipt, found, err
 }

@@ -172,7 +172,7 @@ func (w *Wallet) look(ctx context.Context, p *Pending) (none execution.Receipt, 
 	if used <= p.latest.Nonce {
 		return none, false, w.push(ctx, p, head, used)
 	}
-	if receipt, found, err := w.receiptOf(ctx, p, p.hashes...); found || err != nil {
+	if receipt, found, err := w.receiptOf(ctx, p, p.latest.Gas, p.hashes...); found || err != nil {
 		return receipt, err == nil, err
 	}
 	user, block, err := w.findUser(ctx, p, head)
@@ -183,7 +183,7 @@ func (w *Wallet) look(ctx context.Context, p *Pending) (none execution.Receipt, 
 	if user.To != p.latest.To || user.Value != p.latest.Value || !bytes.Equal(user.Data, p.latest.Data) {
 		return none, false, ErrNonceUsed
 	}
-	if receipt, found, err := w.receiptOf(ctx, p, user.hash); found || err != nil {
+	if receipt, found, err := w.receiptOf(ctx, p, user.Gas, user.hash); found || err != nil {
 		return receipt, err == nil, err
 	}
 	// A receipt may come a block late, or never from a node that keeps no index of transactions.
@@ -192,14 +192,15 @@ func (w *Wallet) look(ctx context.Context, p *Pending) (none execution.Receipt, 
 
 // receiptOf returns the receipt of whichever of a call's transactions has one.
 //
-// A call that has failed in a block gets one more nonce. Its gas was estimated on a state that a reorg may have undone:
-// a lane's first record, or a key's first claim, takes far more.
-func (w *Wallet) receiptOf(ctx context.Context, p *Pending, hashes ...duty.Root) (_ execution.Receipt, found bool, _ error) {
+// A call that has run out of gas in a block gets one more nonce. Its gas was estimated on a state that a reorg may have
+// undone: a lane's first record, or a key's first claim, takes far more. No other failure is worth a second payment.
+func (w *Wallet) receiptOf(ctx context.Context, p *Pending, gas uint64, hashes ...duty.Root) (_ execution.Receipt, found bool, _ error) {
+	nearlyAll := gas - gas/16 // a contract keeps a little back from the calls that it makes
 	for _, hash := range slices.Backward(hashes) {
-		switch receipt, found, err := w.node.Receipt(ctx, hash); {
+		switch receipt, found, err := w.receipt(ctx, hash); {
 		case found && receipt.Status == 1:
 			return receipt, true, nil
-		case found && p.failed == (duty.Root{}):
+		case found && p.failed == (duty.Root{}) && uint64(receipt.GasUsed) >= nearlyAll:
 			p.failed = hash
 			return receipt, true, ErrNonceUsed
 		case found:

@@ -4,9 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
-	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -37,28 +35,5 @@ func TestAMemberThatStopsServingHoldsUpNoPeersRestart(t *testing.T) {
 		n.Operator(2).KillWorker()
 		n.Operator(2).Start()
 		n.ExpectAllLanded(28, 40)
-	})
-}
-
-// importOwnExport gives an operator that is down the watermarks that `splitkey slashing export` would write now.
-func importOwnExport(n *virtual.Network, o *virtual.Operator) {
-	for key := range o.Shares().Validators {
-		slashingImport(n, o, key, recovery.WorstCase(n.Chain, time.Now(), 0))
-	}
-}
-
-// `splitkey slashing import` accepts such a history without a question, so it must cost no later duty.
-func TestAnOperatorThatImportsItsOwnExportAttestsWithoutFinality(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "W991", `duties of slots 32 to 39 landed, want all`)
-	const scenario = "{slots_per_epoch: 4, slots: 40, proposal_share: 0, events: [{at: 1, do: no_finality}]}"
-	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
-		n.RunTo(17.9)
-		n.Operator(1).Stop()
-		importOwnExport(n, n.Operator(1))
-		n.Operator(1).Start()
-		n.RunTo(29.9)
-		n.Operator(4).Kill()
-		n.ExpectAllLanded(32, 40)
 	})
 }

@@ -115,8 +115,30 @@ func (s *Sender) repair(ctx context.Context) error {
 				s.giveUp(r, fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), verdict.Void))
 				continue
 			}
+			if err := s.checkUndisputed(ctx); err != nil {
+				return err
+			}
 			r.voidAt = verdict.Number
 			return s.broadcast(ctx, r)
+		}
+	}
+	return nil
+}
+
+// checkUndisputed fails while a node that keeps up with the chain has another log than our head. Nothing proves a log,
+// and a forged one in which a record is void would have us pay for that record again.
+func (s *Sender) checkUndisputed(ctx context.Context) error {
+	head := s.Log.Head()
+	for _, node := range s.Fallbacks {
+		if node == s.Node {
+			continue
+		}
+		if block, err := node.Head(ctx); err != nil || !s.Log.IsRecent(block) {
+			continue
+		}
+		if tip, err := node.LatestTip(ctx, head.Lane.ID); err == nil && tip.Word != head.Word {
+			return fmt.Errorf("execution nodes %s and %s show different logs, so nothing is paid for again: leave the wrong one out",
+				s.Node.Name(), node.Name())
 		}
 	}
 	return nil
