@@ -10,6 +10,7 @@ func TestOnlyAMemberThatWatchedPassesAKeyThatAnotherSawLive(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
 		p.op[4].liveIn[13] = true
+		p.op[1].archive, p.op[2].archive = true, true // and no block has that vote
 		p.listenUntil(13, 3, 4)
 		backedUp := p.op[4].stored().Fingerprint()
 		p.listenUntil(15, 3, 4)
