@@ -1,11 +1,13 @@
-# M859: under Izar, a refresh or move costs blocks for up to 8 epochs
+# M859: under Izar, a refresh or move cost blocks for up to 8 epochs
 
-**Status.** Open. Found by an outside tester. Case: refresh-under-izar-loses-blocks.
+**Status.** Fixed. Found by an outside tester. Case: refresh-under-izar-loses-blocks.
 
 **How it showed.** Across two refreshes with no fault, 28 of 51 blocks landed.
 
-**Cause.** The generation before may have used any leaf that was born under the watermark. So the new one waits for the next period.
+**Cause.** The generation before may have used any leaf that was born under the watermark. So the new one waited for the next period.
 
-**Fix.** Not tried. The handover would have to fall on the first epoch of the key's period. If the members put it off that long, the command would call it overdue, and restarts meanwhile would meet [M185](M185.md). So the pool's command should time its switch, unless the move is urgent.
+**Fix.** A member that stays keeps its leaves, since its record covers both generations. A newcomer [regains them](../decisions/regained-leaves.md) on the word of the three others.
 
-**Test.** `TestARefreshUnderIzarLosesNoBlock`.
+**Cost.** None. A newcomer beside a faulty member still waits: [M1160](M1160.md).
+
+**Test.** `TestARefreshUnderIzarLosesNoBlock`, `TestAMoveUnderIzarLosesNoBlock`, `TestOnlyAMemberThatStaysKeepsItsLeaves`.

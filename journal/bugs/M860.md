@@ -1,11 +1,13 @@
-# M860: under Izar, two restarts in one period cost its remaining blocks
+# M860: under Izar, two restarts in turn cost the rest of the period's blocks
 
-**Status.** Open. Found by an outside tester. Case: rolling-upgrade-loses-every-block, and K14.
+**Status.** Fixed. Found by an outside tester. Case: rolling-upgrade-loses-every-block, and K14.
 
-**How it showed.** Two members restarted in turn, and 12 blocks in a row were lost with all four running. `make izar` landed 46 of 68 possible proposals.
+**How it showed.** Two members restarted in turn, and 12 blocks in a row were lost with all four running. No status warned of it.
 
-**Cause.** A restored disk forgets the leaves that it has used. So a block's leaf signs only in a process that started before the leaf's period.
+**Cause.** A restored disk forgets the leaves that it has used. So a block's leaf signed only in a process that started before the leaf's period.
 
-**Fix.** Not tried. A start that the keeper proves could keep its leaves, if the proof covered their record. That needs model/xmss and model/keeper first, since a mistake signs twice at one leaf. It would not help after a reboot with no TPM.
+**Fix.** A member [regains its leaves](../decisions/regained-leaves.md) on the word of the three others. Until then its status has `izar_leaves_awaited`.
 
-**Test.** `TestTwoRestartsInTurnUnderIzarLoseNoBlock`.
+**Cost.** Two new frames. A peer on v0.3.0 logs them as malformed and gives no word, so an upgrade from it still takes a period for each member. Beside a faulty member the wait remains: [M1160](M1160.md).
+
+**Test.** `TestTwoRestartsInTurnUnderIzarLoseNoBlock`, `TestAllMembersRestartInTurnUnderIzarAndLoseNoBlock`, `TestALeafIsRegainedOnlyOnTheTimelyWordOfAllOthers`, and the model's `TestARegainedLeafHasOneUse`.

@@ -18,8 +18,8 @@ func rank(m member) int {
 	return r
 }
 
-// search returns the uses that were ever completed, and stops once one state has two.
-func (r rules) search() (states int, completed set, broken bool) {
+// search returns the uses that were ever completed, and stops once one state has two. It shows each state to look.
+func (r rules) search(look func(*state)) (states int, completed set, broken bool) {
 	seen, todo := map[state]struct{}{}, []state{}
 	visit := func(s state) {
 		alike := s.members[:leaver]
@@ -29,6 +29,7 @@ func (r rules) search() (states int, completed set, broken bool) {
 		slices.SortFunc(alike, func(a, b member) int { return cmp.Compare(rank(a), rank(b)) })
 		if _, known := seen[s]; !known {
 			seen[s], todo = struct{}{}, append(todo, s)
+			look(&s)
 			uses := s.completed()
 			completed, broken = completed|uses, broken || uses&(uses-1) != 0
 		}
@@ -47,7 +48,7 @@ func check(t *testing.T, lane bool, uses set, controls ...flaw) {
 	shared := []flaw{"", noRecord, recordsMessage, noLimit, anyVouchClears, shortView, earlyPlans, proofMovesStart}
 	for _, f := range slices.Concat(shared, controls) {
 		t.Run(string(cmp.Or(f, "the rules")), func(t *testing.T) {
-			states, completed, broken := rules{lane, f}.search()
+			states, completed, broken := rules{lane, f}.search(func(*state) {})
 			t.Logf("%d states", states)
 			if broken != (f != "") || !broken && completed != uses {
 				t.Errorf("a leaf has two uses: %v. These can be completed: %08b", broken, completed)

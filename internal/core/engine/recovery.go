@@ -19,9 +19,9 @@ func (e *Engine) obeyRecovery() {
 	}
 	if orders.Started && e.slot != nil {
 		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done
-		e.slot = nil
+		e.slot, e.hasEachLane = nil, false
 		for _, p := range e.peers {
-			p.clock = peerClock{}
+			p.clock, p.leaves = peerClock{}, leafTalk{}
 		}
 	}
 	e.keepTime()

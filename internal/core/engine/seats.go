@@ -38,6 +38,7 @@ func (e *Engine) reseat() {
 	e.Cluster = e.nextCluster
 	e.nextCluster = nil
 	e.meetPeers()
+	e.Guard.NoteSeats(e.Cluster)
 	e.dropRegistrations()
 	e.recovery.SetCluster(e.Cluster)
 	e.inbox.dropSenders(func(p *peer) bool { return e.peerByID[p.id] != p })

@@ -33,7 +33,8 @@ type slot struct {
 	signs   gathering
 	submits gathering
 
-	sightings sightings
+	sightings    sightings
+	lanesCounted bool // Engine.hasEachLane is up to date
 
 	tasks    []*task
 	taskByID map[wire.Instance]*task

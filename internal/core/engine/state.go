@@ -20,6 +20,8 @@ type State struct {
 	NodesSilent bool `json:"nodes_silent"`
 	// AwaitsNodes says that none has done so in this slot. That is usual for a moment, as each slot begins.
 	AwaitsNodes bool `json:"-"`
+	// HasEachLane says that each leanXMSS key has leaves for each kind of duty, which were born since our start or regained.
+	HasEachLane bool `json:"-"`
 	// DutiesUnknown says that no beacon node has named this epoch's attesters,
 	// its proposers or, after its first slot, its source.
 	DutiesUnknown bool `json:"duties_unknown"`
@@ -55,6 +57,7 @@ func (e *Engine) State() State {
 		State:        e.recovery.State(),
 		PeersAheadMS: e.peersAhead.Milliseconds(),
 		StoreFailing: e.storeFailing,
+		HasEachLane:  e.hasEachLane,
 		Counters:     e.counters,
 		PoorBlocks:   e.poorBlocks,
 	}

@@ -38,12 +38,16 @@ type Guard struct {
 	startEpoch    duty.Epoch
 	atWork        map[poolCommittee]bool  // from NoteStart
 	vouchedIn     map[[32]byte]duty.Epoch // from NoteVouch, by pool
+
+	tenures   map[tenureID]*tenure
+	lanesFrom duty.Slot // by our word, no lane signs for an earlier slot
 }
 
 // NewGuard returns a guard that allows nothing until OpenFrom is called.
 func NewGuard(store *Store, chain *duty.Chain) *Guard {
 	g := &Guard{store: store, chain: chain, limits: map[cluster.GenerationID]duty.Watermark{}}
 	g.lowestSources = map[cluster.GenerationID]LowestSource{}
+	g.tenures = map[tenureID]*tenure{}
 	g.Close()
 	return g
 }
@@ -65,6 +69,7 @@ func (g *Guard) Close() {
 	defer g.mu.Unlock()
 	g.firstOpen = math.MaxUint64
 	g.latestEpoch = 0
+	g.forgetWords()
 	g.adopted = map[cluster.GenerationID]Plan{}
 	clear(g.lowestSources)
 	halts := map[[32]byte]View{} // no start ends a halt

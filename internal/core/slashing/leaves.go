@@ -18,14 +18,14 @@ import (
 //
 //   - An attestation's leaf is its epoch's. The plan binds that leaf to one slot, and no process signs in its start slot.
 //   - Each other kind of duty has a lane, with leaves of its own in each period. Such a leaf is born in the period's first slot,
-//     and signs only in a process that had started before then.
+//     and signs only in a process that had started before then, or that has regained it: see regain.go.
 //
 // Within that one process, the record refuses a second use.
 
 // Why a duty is not signed under Izar, beside the guard's other reasons.
 var (
 	ErrNoIzarKey = errors.New("we have no leanXMSS key of this validator for its present committee")
-	ErrNoLeaf    = errors.New("every leaf for this kind of duty is used, or was born before our start; " +
+	ErrNoLeaf    = errors.New("every leaf for this kind of duty is used, or is older than our start and not regained; " +
 		"the next is born within 8 epochs")
 	ErrLeafUsed = errors.New("its leaf is used for something else")
 )
@@ -80,18 +80,10 @@ func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, 
 		return nil, fmt.Errorf("a leanXMSS key has no leaf for a %v", kind)
 	case !g.cleared(v): // a plan does not stand in for that, as it does for a block under BLS
 		return nil, ErrAwaitingPlan
+	case s < g.lanesFrom:
+		return nil, ErrClosed
 	}
-	born, err := v.Izar.Layout.LaneLeaves(lane, epoch, turn)
-	for _, leaf := range born {
-		hasCome := duty.Epoch(leaf.Born) <= g.latestEpoch
-		afterStart := g.chain.FirstSlot(duty.Epoch(leaf.Born)) >= g.firstOpen
-		// The generation before may have used any leaf that was born under our watermark.
-		ours := duty.Epoch(leaf.Born) >= v.LowWatermark.Target
-		if hasCome && afterStart && ours {
-			leaves = append(leaves, leaf.Leaf)
-		}
-	}
-	return leaves, err
+	return g.ownLeaves(v, s, lane, turn)
 }
 
 // RecordUse checks a use of a leaf for a duty and, if it is allowed, rules out every other use of that leaf.

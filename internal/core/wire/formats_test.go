@@ -33,6 +33,8 @@ func TestSampleFrames(t *testing.T) {
 		"shortfall":            &wire.Shortfall{Instance: instance(duty.KindProposal)},
 		"offer":                &wire.Offer{Instance: instance(duty.KindProposal), Offer: duty.Offer{Gwei: 300}},
 		"receipt":              &wire.Receipt{Instance: instance(duty.KindProposal), Index: 2},
+		"leaf-request":         &wire.LeafRequest{Slot: 70},
+		"leaf-word":            &wire.LeafWord{Subject: subject, LeafWord: slashing.LeafWord{Slot: 70, Unused: []uint32{9, 300}}},
 		"confirmations":        &wire.Confirmations{Plans: plans},
 	} {
 		encoded := wire.Encode(stamp, want)

@@ -53,6 +53,8 @@ import (
 //     With an empty list, it is a sign of life as a proposal begins.
 //   - 41, leanXMSS partials: instance; the message as a blob; list of a validator index, the leaf, the signing root (32),
 //     the randomizer (20) and the partial as a blob.
+//   - 42, request for words on leaves: the first slot whose word is of use. v0.3.0 drops it as malformed.
+//   - 43, word on leaves: subject; the sender's slot; list of the leaves that it has, and has not used.
 //   - 2, 6, 8, retired: dropped with no warning, since the release before writes them for a peer that has no link yet.
 //   - 0x80, key manager: no clock, and one `key manager message` record.
 //   - 0x81, the old log, from a peer of version 10: dropped.
@@ -68,7 +70,7 @@ const (
 )
 
 // Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer,
-// *Coins, *LeafPartials or a PlanFrame.
+// *Coins, *LeafPartials, a *LeafRequest, a *LeafWord or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -177,6 +179,10 @@ func blank(tag byte) Frame {
 		return new(Coins)
 	case tagLeafPartials:
 		return new(LeafPartials)
+	case tagLeafRequest:
+		return new(LeafRequest)
+	case tagLeafWord:
+		return new(LeafWord)
 	case tagOffer:
 		return new(Offer)
 	}

@@ -2,15 +2,21 @@ package wire
 
 import (
 	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // MaxLeafPartials is how many leanXMSS partials go in one frame. Each has up to 1,600 bytes.
 const MaxLeafPartials = 32
 
+// MaxUnusedLeaves is how many leaves one LeafWord names.
+const MaxUnusedLeaves = 1024
+
 const (
 	tagCoins        byte = 40
 	tagLeafPartials byte = 41
+	tagLeafRequest  byte = 42
+	tagLeafWord     byte = 43
 )
 
 // Coins are the sender's coin shares for one signing root, at each leaf at which it could sign that.
@@ -68,4 +74,24 @@ func (f *LeafPartials) code(c *coder) {
 		c.fixed(p.Randomizer[:])
 		c.blob(&p.Share)
 	})
+}
+
+// LeafRequest asks for a LeafWord on each leanXMSS key that both operators hold, once a slot has begun.
+type LeafRequest struct{ Slot duty.Slot }
+
+// LeafWord answers a LeafRequest, for one key.
+type LeafWord struct {
+	Subject
+	slashing.LeafWord
+}
+
+func (*LeafRequest) tag() byte { return tagLeafRequest }
+func (*LeafWord) tag() byte    { return tagLeafWord }
+
+func (f *LeafRequest) code(c *coder) { number(c, &f.Slot) }
+
+func (f *LeafWord) code(c *coder) {
+	f.Subject.code(c)
+	number(c, &f.Slot)
+	list(c, &f.Unused, MaxUnusedLeaves, number)
 }

@@ -2,12 +2,14 @@ package audit
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 // This file judges the crossing to Izar, and says who is recovering for a proposal under it.
@@ -33,12 +35,12 @@ func (r *run) loadIzar(dir string) error {
 		return nil
 	}
 	r.result.Report.Izar = new(record.IzarReport)
-	r.anchors, r.takeovers = map[duty.ValidatorIndex]duty.Epoch{}, map[duty.ValidatorIndex][]duty.Epoch{}
+	r.anchors, r.takeovers = map[duty.ValidatorIndex]duty.Epoch{}, map[duty.ValidatorIndex][]takeover{}
 	err := record.XMSSKeys.Each(dir, func(k record.XMSSKey) {
 		if v := r.byIndex[k.Validator]; v != nil {
 			v.xmss, r.anchors[v.Index] = k, k.Anchor
-			for _, t := range v.generations[1:] {
-				r.takeovers[v.Index] = append(r.takeovers[v.Index], t.from)
+			for before, t := range v.generations[1:] {
+				r.takeovers[v.Index] = append(r.takeovers[v.Index], takeover{t.from, v.generations[before].Operators})
 			}
 		}
 	})
@@ -83,8 +85,14 @@ func (r *run) owing(s duty.Slot) []*validator {
 	return slices.DeleteFunc(slices.Clone(r.validators), func(v *validator) bool { return v.exited && r.network.UnderIzar(s) })
 }
 
+// takeover is the first epoch of a generation, and the members of the one before.
+type takeover struct {
+	from   duty.Epoch
+	former []uint32
+}
+
 // forLanes returns members' conditions for a validator's proposal. Under Izar, a member is also recovering after each
-// absence, until the next of the key's periods has begun. So are all members of a generation that has taken over.
+// absence, until it has regained its leaves or the next of the key's periods has begun. A newcomer is so until that period.
 func (t *Timeline) forLanes(v duty.ValidatorIndex, members []uint32, conditions []condition, s duty.Slot) []condition {
 	anchor, hasKey := t.anchors[v]
 	if !hasKey || !t.cluster.Network().UnderIzar(s) {
@@ -93,14 +101,42 @@ func (t *Timeline) forLanes(v duty.ValidatorIndex, members []uint32, conditions 
 	epoch := max(t.chain.EpochOf(s), anchor)
 	born := t.chain.FirstSlot(epoch - (epoch-anchor)%periodEpochs)
 	inThisPeriod := func(a absence) bool { return a.fromMS <= t.cluster.DueMS(s) && a.backSlot >= born }
-	tookOver := slices.ContainsFunc(t.takeovers[v], func(e duty.Epoch) bool { return born < t.chain.FirstSlot(e) && e <= epoch })
+	stuckFromMS := int64(math.MaxInt64) // once one member lacks the leaves, nobody regains them
+	for _, id := range members {
+		for _, a := range t.absences[id] {
+			if inThisPeriod(a) && !t.hasRegained(members, id, a, s) {
+				stuckFromMS = min(stuckFromMS, a.fromMS)
+			}
+		}
+	}
+	isNew := func(id uint32) bool {
+		return slices.ContainsFunc(t.takeovers[v], func(o takeover) bool {
+			return born < t.chain.FirstSlot(o.from) && o.from <= epoch && !slices.Contains(o.former, id)
+		})
+	}
+	lacksLeaves := func(a absence) bool {
+		return inThisPeriod(a) && (a.fromMS >= stuckFromMS || slices.ContainsFunc(members, isNew))
+	}
 	conditions = slices.Clone(conditions)
 	for k, id := range members {
-		if conditions[k] == healthy && (tookOver || slices.ContainsFunc(t.absences[id], inThisPeriod)) {
+		if conditions[k] == healthy && (isNew(id) || slices.ContainsFunc(t.absences[id], lacksLeaves)) {
 			conditions[k] = recovering
 		}
 	}
 	return conditions
+}
+
+// hasRegained reports whether a member must have the others' words on all its leaves by slot s. Those take an epoch
+// after an absence, and are owed if no other fault has touched the committee or the chain meanwhile.
+func (t *Timeline) hasRegained(members []uint32, member uint32, a absence, s duty.Slot) bool {
+	const slack = 3 // the start slot, the request, and the answer
+	done := a.backSlot + duty.Slot(t.cluster.SlotsPerEpoch) + slack
+	hinders := func(f scenario.Fault) bool {
+		return f.Touches(a.fromMS, t.cluster.StartMS(done)) && (f.Operator != member || f.FromMS != a.fromMS || f.LosesDisk())
+	}
+	return s >= done && !slices.ContainsFunc(append(slices.Clone(members), theChain), func(id uint32) bool {
+		return t.byzantine[id] || slices.ContainsFunc(t.faults[id], hinders)
+	})
 }
 
 // izarOutcomes counts the duties under Izar apart.
@@ -141,7 +177,7 @@ func izarLines(report *record.IzarReport) []string {
 		"  eligible attestations " + landedOf(votes.LandedEligible, votes.Eligible) + waits(votes.Latency, votes.Eligible),
 		"  eligible proposals    " + landedOf(blocks.LandedEligible, blocks.Eligible) + waits(blocks.Latency, blocks.Eligible),
 		"  possible proposals    " + landedOf(report.LandedPossibleProposals, report.PossibleProposals),
-		"            (a member that has started signs no block until its key's next period of 8 epochs)",
+		"            (a member that starts beside a faulty one signs no block until its key's next period of 8 epochs)",
 		fmt.Sprintf("Leaves      %d released partials were checked, at %d leaves", report.Partials, report.Leaves),
 	}
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -126,8 +127,42 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 		return "which is for another kind of duty"
 	case u.AtMS+graceMS < bornMS:
 		return "before that leaf's period began"
-	case slices.ContainsFunc(r.faults[u.From], startedSince):
-		return "though it had started since that leaf's period began"
+	}
+	for _, start := range r.faults[u.From].Where(startedSince) {
+		if bar := r.barToRegaining(v, u, start.ToMS); bar != "" {
+			return "though it had started since that leaf's period began, and " + bar
+		}
+	}
+	return ""
+}
+
+// barToRegaining returns why a partial's sender cannot have had each other member's word on its leaf since a start, or "".
+func (r *run) barToRegaining(v *validator, u record.Use, startMS int64) string {
+	start := r.slotAt(startMS)
+	wordsFrom := start + 1
+	if u.Kind != duty.KindProposal.String() && u.Kind != duty.KindEnvelope.String() {
+		wordsFrom += duty.Slot(r.cluster.SlotsPerEpoch)
+	}
+	if u.Slot < wordsFrom {
+		return "a message from before the start could still be signed"
+	}
+	for _, id := range v.generationAt(r.chain.EpochOf(u.Slot)).Operators {
+		if id == u.From || r.byzantine[id] || !slices.Contains(v.generationAt(r.chain.EpochOf(start)).Operators, id) {
+			continue
+		}
+		wasDown := func(f scenario.Fault) bool {
+			return f.Do == scenario.Kill && f.FromMS+graceMS < startMS && u.AtMS < f.ToMS
+		}
+		if slices.ContainsFunc(r.faults[id], wasDown) {
+			return fmt.Sprintf("operator %d has been down ever since", id)
+		}
+		knowsOfUse := func(earlier record.Use) bool {
+			forgot := func(f scenario.Fault) bool { return f.LosesDisk() && earlier.AtMS <= f.ToMS && f.ToMS <= u.AtMS }
+			return earlier.From == id && earlier.Leaf == u.Leaf && earlier.AtMS < startMS && !slices.ContainsFunc(r.faults[id], forgot)
+		}
+		if slices.ContainsFunc(v.uses, knowsOfUse) {
+			return fmt.Sprintf("operator %d had used it by then", id)
+		}
 	}
 	return ""
 }

@@ -53,6 +53,7 @@ func TestEachMisuseOfALeafIsFound(t *testing.T) {
 		return signs(duty.KindAttestation, slot, 1+uint32(slot/2), message, randomizer, senders...)
 	}
 	lies := scenario.Fault{Operator: 4, Do: scenario.Lie, ToMS: 1}
+	restart := scenario.Faults{killed(1, 3, scenario.DiskIntact)}
 	for name, test := range map[string]struct {
 		faults scenario.Faults
 		uses   [][]record.Use
@@ -67,12 +68,22 @@ func TestEachMisuseOfALeafIsFound(t *testing.T) {
 		"two randomizers, were one to lie": {
 			scenario.Faults{killed(1, 0, scenario.DiskEmpty)}, [][]record.Use{vote(0, 1, 1, 1, 2), vote(1, 1, 2, 1, 3)}, []Rule{ReusedLeaf},
 		},
-		"the proof's leaf":   {nil, [][]record.Use{signs(duty.KindAttestation, 0, 0, 1, 1, 1)}, []Rule{WrongLeaf}},
-		"past the table":     {nil, [][]record.Use{signs(duty.KindProposal, 0, 33, 1, 1, 1)}, []Rule{WrongLeaf}},
-		"another epoch's":    {nil, [][]record.Use{signs(duty.KindAttestation, 2, 1, 1, 1, 1)}, []Rule{WrongLeaf}},
-		"another lane's":     {nil, [][]record.Use{signs(duty.KindEnvelope, 2, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf}},
-		"before its birth":   {nil, [][]record.Use{signs(duty.KindProposal, 15, blockLeaf+12, 1, 1, 1)}, []Rule{WrongLeaf}},
-		"older than a start": {scenario.Faults{killed(1, 3, scenario.DiskIntact)}, [][]record.Use{signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf}},
+		"the proof's leaf":                 {nil, [][]record.Use{signs(duty.KindAttestation, 0, 0, 1, 1, 1)}, []Rule{WrongLeaf}},
+		"past the table":                   {nil, [][]record.Use{signs(duty.KindProposal, 0, 33, 1, 1, 1)}, []Rule{WrongLeaf}},
+		"another epoch's":                  {nil, [][]record.Use{signs(duty.KindAttestation, 2, 1, 1, 1, 1)}, []Rule{WrongLeaf}},
+		"another lane's":                   {nil, [][]record.Use{signs(duty.KindEnvelope, 2, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf}},
+		"before its birth":                 {nil, [][]record.Use{signs(duty.KindProposal, 15, blockLeaf+12, 1, 1, 1)}, []Rule{WrongLeaf}},
+		"older than a start, and regained": {restart, [][]record.Use{signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, nil},
+		"older than a start beside a dead member": {
+			append(restart, scenario.Fault{Operator: 4, Do: scenario.Kill, ToMS: 200_000}),
+			[][]record.Use{signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf},
+		},
+		"older than a start, and used by another": {
+			restart, [][]record.Use{signs(duty.KindProposal, 2, blockLeaf, 2, 1, 2), signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf},
+		},
+		"older than a start, and regained too soon": {
+			restart, [][]record.Use{signs(duty.KindProposerPreferences, 5, blockLeaf+2, 1, 1, 1)}, []Rule{WrongLeaf},
+		},
 	} {
 		r, v := izarRun(t, test.faults...)
 		v.uses = slices.Concat(test.uses...)
@@ -83,15 +94,18 @@ func TestEachMisuseOfALeafIsFound(t *testing.T) {
 	}
 }
 
-func TestUnderIzarEvenAShortAbsenceOrAMoveExcusesBlocksUntilTheNextPeriod(t *testing.T) {
-	r, v := izarRun(t, killed(1, 4, scenario.DiskIntact), killed(2, 8, scenario.DiskIntact))
-	r.takeovers = map[duty.ValidatorIndex][]duty.Epoch{0: {8, 10}}
+func TestUnderIzarOnlyLeavesThatCannotBeRegainedExcuseBlocks(t *testing.T) {
+	r, v := izarRun(t, killed(1, 2, scenario.DiskIntact), killed(2, 8, scenario.DiskIntact),
+		killed(1, 24, scenario.DiskIntact), killed(2, 24, scenario.DiskIntact))
+	r.takeovers = map[duty.ValidatorIndex][]takeover{0: {{9, v.Operators}, {10, []uint32{1, 2, 3, 5}}}}
 	for slot, want := range map[duty.Slot]Class{
-		3:  {Possible: true, Eligible: true},
-		7:  {Possible: true, Eligible: true, Stressed: true},
-		15: {Possible: true, Excuse: StillRecovering},
+		1:  {Possible: true, Eligible: true},
+		6:  {Possible: true, Eligible: true, Stressed: true},
+		15: {Possible: true, Eligible: true},
 		16: {Possible: true, Eligible: true},
-		20: {Possible: true, Excuse: StillRecovering},
+		18: {Possible: true, Eligible: true},
+		20: {Possible: true, Eligible: true, Stressed: true},
+		31: {Possible: true, Excuse: StillRecovering},
 	} {
 		if got := r.Classify(record.Duty{Kind: record.Proposal, Slot: slot}, v.Operators); got != want {
 			t.Errorf("the proposal of slot %d is %+v, want %+v", slot, got, want)

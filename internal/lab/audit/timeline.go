@@ -26,9 +26,9 @@ type Timeline struct {
 	slotOfBlock map[duty.Root]duty.Slot // of the measured slots' blocks, orphans too
 	imported    map[nodeSlot]int64      // when each node imported each of those
 
-	attested  map[duty.ValidatorIndex]duty.Epoch   // of each validator's latest attestation that was classified
-	anchors   map[duty.ValidatorIndex]duty.Epoch   // of the leanXMSS keys
-	takeovers map[duty.ValidatorIndex][]duty.Epoch // the first epochs of their later generations
+	attested  map[duty.ValidatorIndex]duty.Epoch // of each validator's latest attestation that was classified
+	anchors   map[duty.ValidatorIndex]duty.Epoch // of the leanXMSS keys
+	takeovers map[duty.ValidatorIndex][]takeover // by their later generations
 }
 
 // absence is a kill, a pause or a faulty clock. Unless the absence was short, the operator then has to catch up.

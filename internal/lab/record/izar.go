@@ -54,7 +54,7 @@ type IzarReport struct {
 
 	Attestations Group `json:"attestations"`
 	Proposals    Group `json:"proposals"`
-	// A member that has started signs no block until the key's next period. That makes a proposal possible, and not eligible.
+	// A member that starts beside a faulty one signs no block until the key's next period. That makes a proposal possible, and not eligible.
 	PossibleProposals       int `json:"possible_proposals"`
 	LandedPossibleProposals int `json:"landed_possible_proposals"`
 

@@ -23,7 +23,6 @@ func TestARefreshUnderIzarLosesNoAttestation(t *testing.T) {
 
 func TestARefreshUnderIzarLosesNoBlock(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M859", `duties of slots 0 to 46 landed, want all`)
 	virtual.Run(t, izarSeats("slots: 48, proposal_share: 0.12"), func(n *virtual.Network) {
 		n.RunTo(1)
 		n.Pool.Do(refreshAll)
@@ -33,12 +32,45 @@ func TestARefreshUnderIzarLosesNoBlock(t *testing.T) {
 
 func TestTwoRestartsInTurnUnderIzarLoseNoBlock(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M860", `duties of slots 12 to 30 landed, want all`)
 	virtual.Run(t, izarSeats("slots: 32, proposal_share: 0.12"), func(n *virtual.Network) {
 		n.RunTo(1.9)
 		n.Operator(1).Restart(time.Second)
 		n.RunTo(9.9)
 		n.Operator(2).Restart(time.Second)
 		n.ExpectAllLanded(12, 31)
+	})
+}
+
+// With the first member dead, the newcomer's leaves are needed.
+func TestAMoveUnderIzarLosesNoBlock(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, izarSeats("slots: 32, proposal_share: 0.5"), func(n *virtual.Network) {
+		n.RunTo(1)
+		n.Pool.Do(moveIzarKeysTo(1, 2, 3, 5))
+		n.RunTo(max(n.Now(), 25.9))
+		n.Operator(1).Kill()
+		n.ExpectAllLanded(0, 31)
+	})
+}
+
+func TestAllMembersRestartInTurnUnderIzarAndLoseNoBlock(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, izarSeats("slots: 20, proposal_share: 0.5"), func(n *virtual.Network) {
+		for i, o := range n.Operators(1, 2, 3, 4) {
+			n.RunTo(1.7 + 4*float64(i))
+			o.Restart(time.Second)
+		}
+		n.ExpectAllLanded(0, 19)
+	})
+}
+
+func TestARestartBesideADeadMemberUnderIzarLosesNoBlock(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M1160", `duties of slots 4 to 14 landed, want all`)
+	virtual.Run(t, izarSeats("slots: 16, proposal_share: 0.5"), func(n *virtual.Network) {
+		n.Operator(4).Kill()
+		n.RunTo(1.7)
+		n.Operator(1).Restart(time.Second)
+		n.ExpectAllLanded(4, 15)
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -156,9 +155,7 @@ func TestIzarKeysAreRepairedAfterALostVaultOrTable(t *testing.T) {
 
 func TestIzarKeysSignBlocksAgainInThePeriodAfterAMove(t *testing.T) {
 	t.Parallel()
-	options := izarSeats("slots: 48, proposal_share: 0.12")
-	options.Allow = []audit.Rule{audit.Liveness} // the new committee has no leaf for the blocks that are left of the first period
-	virtual.Run(t, options, func(n *virtual.Network) {
+	virtual.Run(t, izarSeats("slots: 48, proposal_share: 0.12"), func(n *virtual.Network) {
 		n.RunTo(1)
 		n.Pool.Do(moveIzarKeysTo(1, 2, 3, 5))
 		n.RunTo(31)

@@ -108,20 +108,34 @@ func (s Snapshot) awaitsLeaves() bool {
 	if s.Cluster == nil || s.Chain == nil {
 		return false
 	}
+	_, isNear := s.IzarEpoch()
+	return isNear && slices.ContainsFunc(s.IzarKeys, keymanager.IzarTrouble.IsOurLack) || s.nextLeaves() > 0
+}
+
+// nextLeaves returns the epoch from which each leanXMSS key has a leaf for a block that was born after our start.
+// It is 0 if none waits for one, as when we have regained the older leaves.
+func (s Snapshot) nextLeaves() (from duty.Epoch) {
 	epoch, isNear := s.IzarEpoch()
-	if !isNear {
-		return false
+	if !isNear || s.Cluster == nil || s.StartSlot == 0 || s.HasEachLane {
+		return 0
 	}
-	if slices.ContainsFunc(s.IzarKeys, keymanager.IzarTrouble.IsOurLack) {
-		return true
-	}
-	return s.StartSlot > 0 && slices.ContainsFunc(s.Cluster.Validators(), func(v *cluster.Validator) bool {
+	for _, v := range s.Cluster.Validators() {
 		if v.Izar == nil {
-			return false
+			continue
 		}
 		_, born, err := v.Izar.Layout.LaneLeaf(txmss.BlockLane, uint64(epoch))
-		return err == nil && s.Chain.FirstSlot(duty.Epoch(born)) <= s.StartSlot
-	})
+		if err == nil && s.Chain.FirstSlot(duty.Epoch(born)) <= s.StartSlot {
+			from = max(from, duty.Epoch(born)+txmss.PeriodEpochs)
+		}
+	}
+	return from
+}
+
+func izarLeavesAwaited(r *review) []Concern {
+	const fix = "Wait: with all other members running, that takes an epoch. If another restarts meanwhile, blocks or bids can be lost."
+	from := r.nextLeaves()
+	return when(from > 0, fix,
+		"under Izar it lacks leaves for blocks or their bids, until all other members have confirmed those or epoch %d begins", from)
 }
 
 // weighForwarding objects even if we have no seat. We cannot see which validators need those links.

@@ -147,6 +147,8 @@ var catalogue = []check{
 	{name: "peer_runs_twice", severity: warning, find: peerRunsTwice},
 	// We lack the secrets or the table of a leanXMSS key. The other members send them, and the text says who has not.
 	{name: "izar_key_lacking", severity: warning, find: izarKeyLacking},
+	// Under Izar, the operator has not yet regained the leaves from before its start. As a rule that takes an epoch.
+	{name: "izar_leaves_awaited", severity: warning, find: izarLeavesAwaited},
 	// Other members of a leanXMSS key answer, and have not proved their secrets for 8 slots. With two such members the key
 	// is lost, unless one restores a newer vault.
 	{name: "izar_key_at_risk", severity: warning, find: izarKeyAtRisk},

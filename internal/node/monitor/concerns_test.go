@@ -140,6 +140,7 @@ var snapshotFaults = []snapshotFault{
 	{"", 0, func(f *fixed) { f.NoAttesters = true }}, // none is active
 	{"ceremony_stalled", 0, func(f *fixed) { f.Ceremonies = []keyapi.CeremonyProgress{{Stalled: 2 * time.Hour}} }},
 	{"izar_key_lacking", 0, func(f *fixed) { f.IzarKeys = []keymanager.IzarTrouble{{Why: "its table is missing"}} }},
+	{"izar_leaves_awaited", 0, startedUnderIzar},
 	{"izar_key_at_risk", 0, func(f *fixed) { f.IzarKeys = []keymanager.IzarTrouble{{OfPeers: true, Why: "operators [2] answer"}} }},
 	{"izar_misregistered", 0, func(f *fixed) { f.Misregistered = []string{"validator 1 has registered another VRF root"} }},
 	{"izar_key_renewal", 0, func(f *fixed) { f.IzarKeys = []keymanager.IzarTrouble{{Renew: true, Why: "it runs out"}} }},

@@ -1,0 +1,184 @@
+package slashing
+
+import (
+	"math"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file says which of a lane's leaves this process has. model/xmss/regain_test.go searches its rules.
+//
+// A process has each leaf that was born in its tenure: after its start, and while it had the seat. It regains an older
+// leaf once all three other members of one generation have given their word: they have the leaf, have not used it, and
+// sign nothing more that could have been signed before the tenure.
+//
+// A use needs two honest members. Once two have signed it, neither can regain the leaf without the other's word, and so
+// neither ever signs another use. Any two honest members include one of them.
+
+// LeafWord is a member's word that it has not used some leaves of a key, and signs at none for a slot before Slot.
+type LeafWord struct {
+	Slot   duty.Slot
+	Unused []uint32
+}
+
+// tenureID names a leanXMSS key in one generation.
+type tenureID struct {
+	key        xmss.PublicKey
+	generation uint32
+}
+
+// tenure is our seat in one generation.
+type tenure struct {
+	seatedFrom duty.Epoch // no other operator has had the seat since then
+	inherited  bool       // from the generation before
+
+	// A start forgets the rest.
+	heard    [txmss.Members]duty.Slot // the slot of each seat's latest word
+	words    map[uint32]uint8         // by leaf, a bit for each seat that has given its word
+	regained map[uint32]bool          // shared with the generations before, back to seatedFrom
+}
+
+// NoteSeats has each generation take over the tenure of the one just before it, if we had a seat in that.
+func (g *Guard) NoteSeats(c *cluster.Cluster) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, v := range c.Validators() {
+		if v.Izar != nil {
+			g.tenureOf(v)
+		}
+	}
+}
+
+func (g *Guard) tenureOf(v *cluster.Validator) *tenure {
+	id := tenureID{v.Izar.Key, v.Generation}
+	t := g.tenures[id]
+	if t == nil {
+		t = &tenure{words: map[uint32]uint8{}, regained: map[uint32]bool{}}
+		if before := g.tenures[tenureID{id.key, id.generation - 1}]; before != nil {
+			t.seatedFrom, t.regained, t.inherited = before.seatedFrom, before.regained, true
+		}
+		g.tenures[id] = t
+	}
+	if !t.inherited {
+		t.seatedFrom = max(t.seatedFrom, v.LowWatermark.Target)
+	}
+	return t
+}
+
+// forgetWords is for a start, which by itself closes every slot in which we gave a word.
+func (g *Guard) forgetWords() {
+	g.lanesFrom = 0
+	for _, t := range g.tenures {
+		clear(t.heard[:])
+		clear(t.words)
+		clear(t.regained)
+	}
+}
+
+// tenureBegins returns the first slot for which no other process can have signed from our seat.
+func (g *Guard) tenureBegins(v *cluster.Validator) duty.Slot {
+	return max(g.firstOpen, g.chain.FirstSlot(g.tenureOf(v).seatedFrom))
+}
+
+func (g *Guard) bornInTenure(v *cluster.Validator, born uint64) bool {
+	return g.chain.FirstSlot(duty.Epoch(born)) >= g.tenureBegins(v)
+}
+
+// ownLeaves returns the leaves of a lane that we have in slot s, used or not, the newest first.
+func (g *Guard) ownLeaves(v *cluster.Validator, s duty.Slot, lane txmss.Lane, turn uint16) (leaves []uint32, _ error) {
+	born, err := v.Izar.Layout.LaneLeaves(lane, uint64(g.chain.EpochOf(s)), turn)
+	for _, leaf := range born {
+		hasCome := duty.Epoch(leaf.Born) <= g.latestEpoch
+		if hasCome && (g.bornInTenure(v, leaf.Born) || g.tenureOf(v).regained[leaf.Leaf]) {
+			leaves = append(leaves, leaf.Leaf)
+		}
+	}
+	return leaves, err
+}
+
+// wordsCountFrom returns the first slot in which nobody signs a message that could have been signed before our tenure.
+// A block and an envelope are signed in their own slot only. What prepares for a block is signed again, up to its slot.
+func (g *Guard) wordsCountFrom(v *cluster.Validator, kind duty.Kind) duty.Slot {
+	begins := g.tenureBegins(v)
+	if begins == math.MaxUint64 || kind == duty.KindProposal || kind == duty.KindEnvelope {
+		return begins
+	}
+	return begins + slices.Max(g.chain.PreparationLeads())
+}
+
+// GiveLeafWord returns our word on a key's leaves, and binds us to it. Every clock must have reached slot s.
+// The word is empty unless we could sign in that slot.
+func (g *Guard) GiveLeafWord(v *cluster.Validator, s duty.Slot) (word LeafWord) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if s < g.firstOpen || !g.cleared(v) || !g.inGeneration(v, s, duty.Header{Slot: s}) {
+		return word
+	}
+	word.Slot, g.lanesFrom = s, max(g.lanesFrom, s)
+	for _, lane := range lanes {
+		leaves, _ := g.ownLeaves(v, s, lane, 0) // outside its life, a key has none
+		for _, leaf := range leaves {
+			if _, used := g.store.leaves.find(v.Izar, leaf); !used {
+				word.Unused = append(word.Unused, leaf)
+			}
+		}
+	}
+	slices.Sort(word.Unused)
+	return word
+}
+
+// HearLeafWord takes the word of another member of a generation, or a part of that word. It reports whether that gave us a leaf.
+func (g *Guard) HearLeafWord(v *cluster.Validator, self, from txmss.Seat, word LeafWord) (regained bool) {
+	const allSeats = 1<<txmss.Members - 1
+	unused := slices.Sorted(slices.Values(word.Unused))
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t := g.tenureOf(v)
+	t.heard[from] = max(t.heard[from], word.Slot)
+	for kind, lane := range lanes {
+		if word.Slot < g.wordsCountFrom(v, kind) {
+			continue
+		}
+		older, _ := v.Izar.Layout.LaneLeaves(lane, uint64(g.chain.EpochOf(g.tenureBegins(v))), 0) // none while we are closed
+		for _, leaf := range older {
+			if _, named := slices.BinarySearch(unused, leaf.Leaf); !named || t.regained[leaf.Leaf] {
+				continue
+			}
+			t.words[leaf.Leaf] |= 1 << from
+			if t.words[leaf.Leaf]|1<<self == allSeats {
+				t.regained[leaf.Leaf], regained = true, true
+			}
+		}
+	}
+	return regained
+}
+
+// WantsLeafWord reports whether a member's word of slot s could give us leaves of the present period.
+func (g *Guard) WantsLeafWord(v *cluster.Validator, from txmss.Seat, s duty.Slot) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for kind, lane := range lanes {
+		_, born, err := v.Izar.Layout.LaneLeaf(lane, uint64(g.chain.EpochOf(s)))
+		first := g.wordsCountFrom(v, kind)
+		if err == nil && !g.bornInTenure(v, born) && g.tenureOf(v).heard[from] < first && first <= s {
+			return true
+		}
+	}
+	return false
+}
+
+// HasEachLane reports whether we have a leaf in each of a key's lanes in slot s, used or not.
+func (g *Guard) HasEachLane(v *cluster.Validator, s duty.Slot) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, lane := range lanes {
+		if leaves, err := g.ownLeaves(v, s, lane, 0); err == nil && len(leaves) == 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,14 @@
+# M1160: under Izar, a restart beside a faulty member costs the rest of the period's blocks
+
+**Status.** Open. It is what the fixes of [M859](M859.md) and [M860](M860.md) leave, and their author found it.
+
+**How it shows.** One member is dead and another restarts, or two restart at once. No block lands until the key's next period.
+
+**Cause.** A member regains a leaf only on the word of all three others.
+
+**Why two words cannot do.** The restarted member, the absent one and a liar may have signed at the leaf. The liar and the fourth then both call it unused, just as if it were.
+That is the control `fewWords` of model/xmss, which gives a leaf two uses in 287 states.
+
+**Left to try.** A start that the keeper proves could keep its leaves, if the stamp covered their record. That would not help after a reboot, which is the test's case.
+
+**Test.** `TestARestartBesideADeadMemberUnderIzarLosesNoBlock`, which is expected to fail.
