@@ -1,12 +1,14 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/keys/clusterfile"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 )
 
 func TestWhatWaitsIsNotCalledMissing(t *testing.T) {
@@ -15,11 +17,17 @@ func TestWhatWaitsIsNotCalledMissing(t *testing.T) {
 	s.formPool("p", "a", "b", "c", "d")
 	s.ok("pool plan --dir p --validators 2", "")
 	s.ok("pool create --dir p"+guardianOf("p"), "")
-	file, err := clusterfile.Load("p/cluster.json")
+	var written []deposit.Data
+	s.must(json.Unmarshal([]byte(s.read("p/deposits/1/deposit_data.json")), &written))
+	var queue beacon.DepositQueue
+	for _, d := range written { // so the second has a void signature
+		queue = append(queue, beacon.QueuedDeposit{PublicKey: d.PublicKey, Credentials: d.Credentials, Gwei: d.Gwei, Signature: written[0].Signature})
+	}
+	entries, err := json.Marshal(queue)
 	s.must(err)
 	node := s.gate(func(r *http.Request) (int, string) {
 		if strings.HasSuffix(r.URL.Path, "/pending_deposits") {
-			return http.StatusOK, fmt.Sprintf(`{"data":[{"pubkey":"%v","amount":"32000000000"}]}`, file.Validators[0].PublicKey)
+			return http.StatusOK, fmt.Sprintf(`{"data":%s}`, entries)
 		}
 		return 0, ""
 	})

@@ -10,7 +10,7 @@ Case: void-queued-deposit-counts-as-funding
 
 **Cause.** The fix of [L652](L652.md) read only each entry's key. The chain checks the signature later.
 
-**Fix.** An entry counts only if the key has signed it. The status still goes by the key alone.
+**Fix.** An entry counts only if the key has signed it. [W1201](W1201.md) does the same for the status.
 
 **Cost.** One signature check for each queued entry of a key that is owed a deposit.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The slack for rewards was a whole stake.
 
-**Fix.** It is 1 ETH, the least deposit, also in `pool request consolidate`. A top-up counts once the chain has credited it.
+**Fix.** It is 1 ETH, the least deposit, also in `pool request consolidate`. [W1200](W1200.md) adds the top-ups that wait.
 
 **Cost.** Rewards of 1 ETH at a full target make the plan place its last source anew.
 

@@ -25,11 +25,11 @@ func TestOnlyASignedDepositInTheQueueCounts(t *testing.T) {
 	}
 	valid, void := entry(m.Credentials, secret.Sign(tbls.Hash(root[:]))), entry(deposit.Credentials{9, 9}, tbls.Signature{7})
 	for entries, want := range map[string]bool{void: false, void + "," + valid: true, valid + "," + void: true} {
-		var queue []queuedDeposit
+		var queue DepositQueue
 		if err := json.Unmarshal([]byte("["+entries+"]"), &queue); err != nil {
 			t.Fatal(err)
 		}
-		if got := signedAmong(queue, []tbls.PublicKey{m.PublicKey}, genesis)[m.PublicKey]; got != want {
+		if got := queue.Signed([]tbls.PublicKey{m.PublicKey}, genesis)[m.PublicKey]; got != want {
 			t.Errorf("%s: got %v, want %v", entries, got, want)
 		}
 	}

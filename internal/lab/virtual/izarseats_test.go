@@ -204,3 +204,23 @@ func TestAMoveIsNotDoneWhileItsNewcomerLacksAnIzarKey(t *testing.T) {
 		expectPoolsCases(n, "izar_key_lacking", 0)
 	})
 }
+
+func TestAMoveWithNoBeaconNodeStillAwaitsTheIzarKey(t *testing.T) {
+	t.Parallel()
+	options := izarSeats("slots: 64, proposal_share: 0")
+	options.Allow = mayMissDuties
+	virtual.Run(t, options, func(n *virtual.Network) {
+		must(0, os.WriteFile(filepath.Join(n.Operator(5).Dir, izarkey.Dir), nil, 0o600))
+		n.RunTo(1)
+		n.Operator(4).Kill()
+		pool := n.Pool.Copy() // which has not made the keys
+		must(0, os.RemoveAll(filepath.Join(pool.Dir, izarkey.Dir)))
+		outcome, err := pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			p.Beacon = nil
+			return replaceFourWithFive(ctx, p)
+		})
+		if !strings.Contains(fmt.Sprint(outcome), "cannot sign under Izar yet") {
+			n.T.Errorf("the move gave %v and %v", outcome, err)
+		}
+	})
+}

@@ -17,6 +17,8 @@ import (
 type Logs interface {
 	// Pools returns the ids of the pools that we serve.
 	Pools() []manifest.Digest
+	// CheckDefinitions fails if Pools may lack a pool, since its definition is damaged.
+	CheckDefinitions() error
 	// Final returns what a pool's final records fold to, or nil if that is not known.
 	Final(pool manifest.Digest) *poolstate.State
 	// Head is Final for all records up to our node's head.
@@ -74,6 +76,9 @@ func (e Env) CheckFreshHead(pool manifest.Digest) error {
 // Such a key would get two committees, and neither's doppelganger check would see the other's.
 // It also fails while we have no fresh head of such a log, which may then have any key.
 func (e Env) CheckNoOtherPoolHas(pool manifest.Digest, key tbls.PublicKey) error {
+	if err := e.Logs.CheckDefinitions(); err != nil {
+		return fmt.Errorf("we cannot tell whether another pool has this key, since %w", err)
+	}
 	for _, other := range e.Logs.Pools() {
 		if other == pool {
 			continue

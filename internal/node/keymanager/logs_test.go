@@ -61,6 +61,8 @@ func (m *member) Pools() []manifest.Digest {
 	return slices.Collect(maps.Keys(m.nodes))
 }
 
+func (*member) CheckDefinitions() error { return nil }
+
 func (m *member) Reach(pool manifest.Digest) (duty.Epoch, bool) {
 	return read(m, pool, func(n *node) duty.Epoch { return n.reach(m.w.epoch()) })
 }

@@ -101,10 +101,10 @@ func (c *command) findLackingNewcomers(validators []*validator) map[tbls.PublicK
 	return lacking
 }
 
-// izarKeysCount reports whether our beacon node shows that Heze or Izar has come.
+// izarKeysCount reports whether Heze or Izar may have come: only a beacon node that answers rules that out.
 func (c *command) izarKeysCount() bool {
 	rules, err := c.presentRules(c.ctx)
-	return err == nil && (rules.Name == duty.Heze || rules.HashBased)
+	return err != nil || rules.Name == duty.Heze || rules.HashBased
 }
 
 // dropReady asks the members, and drops the jobs whose newcomer is ready, or whose validator has no leanXMSS key.

@@ -64,6 +64,9 @@ const (
 	NoRoom Fate = "no_room"
 	// Exited, since a source must be active by the fork: give it a key of its own, by `pool izar create 0xKEY`.
 	Inactive Fate = "inactive"
+	// Its first deposit waits in the chain's queue, so it has no index and cannot be registered: run `plan`, `create` and
+	// `register` once the chain has it.
+	DepositQueued Fate = "deposit_queued"
 )
 
 // FateMeaning says what a fate means for a validator, as a phrase that follows its name or a count.
@@ -88,6 +91,7 @@ var Fates = []FateMeaning{
 	{TargetUnfit, "exited: the target is leaving, or is not registered for itself"},
 	{NoRoom, "exited with stake: the target's cap leaves no room for it"},
 	{Inactive, "exited: the chain consolidates only a source that is active by the fork"},
+	{DepositQueued, "left out: the first deposit still waits in the chain's queue, and no registration can come before it"},
 	{NotFinal, "exited: the registration, or the target's, is not final yet"},
 	{WrongVRFRoot, "left with another VRF root than the members', and so with no valid block"},
 	{WrongCap, "left with another balance cap than the plan's"},
@@ -165,9 +169,9 @@ func (c *Chain) stake(index duty.ValidatorIndex) *Stake {
 // weight returns the stake that a validator will bring to the fork. The sweep takes all over 32 ETH from type 0x01.
 func (s *Stake) weight() uint64 {
 	if s.Credentials[0] != deposit.Compounding {
-		return min(s.Gwei, leastStakeGwei)
+		return min(s.Gwei+s.QueuedGwei, leastStakeGwei)
 	}
-	return s.Gwei - min(s.Gwei, s.LeavingGwei) + s.ArrivingGwei
+	return s.Gwei - min(s.Gwei, s.LeavingGwei) + s.ArrivingGwei + s.QueuedGwei
 }
 
 // isTarget reports whether a validator is registered for itself, and stays.
@@ -267,6 +271,9 @@ func (c *Chain) Forecast(capEther uint16) Forecast {
 		f.Validators = append(f.Validators, Verdict{Key: s.Key, Index: s.Index, Fate: Stranded})
 		f.Fates[Stranded]++
 		f.Troubled++
+	}
+	if c.Queued > 0 {
+		f.Fates[DepositQueued], f.Troubled = c.Queued, f.Troubled+c.Queued
 	}
 	return f
 }

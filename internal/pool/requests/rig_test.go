@@ -44,6 +44,7 @@ type rig struct {
 	lab        *chain.Client
 	node       *beacon.Client
 	ledger     *ledger.Ledger
+	host       *memnet.Host
 	zero       time.Time
 }
 
@@ -58,7 +59,7 @@ func onChain(t *testing.T, validators int, events string, script func(*rig)) {
 		public := must(dealer.Deal(order, rand.Reader)).Cluster
 		const address = "10.0.0.1:5052"
 		host := new(memnet.Network).Host(netip.MustParseAddrPort(address).Addr())
-		r := &rig{T: t, lab: chain.NewClient(address).Over(host), ledger: ledger.New(ledger.Config{})}
+		r := &rig{T: t, host: host, lab: chain.NewClient(address).Over(host), ledger: ledger.New(ledger.Config{})}
 		for _, v := range public.Validators() {
 			r.validators = append(r.validators, Validator{Key: v.PublicKey, Members: v.Operators})
 		}
@@ -73,11 +74,15 @@ func onChain(t *testing.T, validators int, events string, script func(*rig)) {
 			time.Sleep(time.Hour)
 		}()
 		r.zero = must(r.lab.Start(ctx, time.Now()))
-		r.node = must(beacon.NewWith(beacon.Seams{Sockets: host, Monotonic: func() time.Duration { return time.Since(r.zero) }}, r.lab.BeaconURL(0)))
-		must(0, r.node.TakeNodesWord(ctx))
+		r.connect(r.lab.BeaconURL(0))
 		r.runTo(0.1)
 		script(r)
 	})
+}
+
+func (r *rig) connect(url string) {
+	r.node = must(beacon.NewWith(beacon.Seams{Sockets: r.host, Monotonic: func() time.Duration { return time.Since(r.zero) }}, url))
+	must(0, r.node.TakeNodesWord(r.Context()))
 }
 
 // runTo lets time pass until a measured epoch.
@@ -86,7 +91,9 @@ func (r *rig) runTo(epoch float64) {
 }
 
 func (r *rig) read() *Chain {
-	c := must(Read(r.Context(), r.node, r.validators))
+	// A pool names a stopped validator only if it has a leanXMSS key.
+	named := slices.DeleteFunc(slices.Clone(r.validators), func(v Validator) bool { return v.Stopped && v.XMSS == nil })
+	c := must(Read(r.Context(), r.node, named))
 	must(0, c.ReadRegistrations(r.Context(), r.node))
 	return c
 }

@@ -59,6 +59,7 @@ type Stake struct {
 
 	LeavingGwei  uint64 // by pending withdrawals
 	ArrivingGwei uint64 // by pending consolidations
+	QueuedGwei   uint64 // by top-ups that the chain has yet to credit; read only while it takes registrations
 
 	into *Stake // the pool's validator into which its consolidation is pending, or nil
 }
@@ -79,6 +80,7 @@ type Chain struct {
 	Stakes  []*Stake // the pool's, by index
 	Stopped []*Stake // those that the pool has stopped, and that have a leanXMSS key
 	Unknown int      // validators of the pool that the chain does not have
+	Queued  int      // those of them whose deposits wait in its queue; read only while it takes registrations
 	// Unnamed are those of them that it may have after all, since Izar lists a validator under its leanXMSS key.
 	Unnamed []tbls.PublicKey
 
@@ -87,6 +89,8 @@ type Chain struct {
 	Others        []*Stake                // the strangers that those name
 
 	stoppedKeys map[xmss.PublicKey]bool // the leanXMSS keys of stopped validators
+	pending     beacon.RequestState
+	deposits    beacon.DepositQueue
 }
 
 // Read asks a node in sync about some validators.
@@ -108,7 +112,7 @@ func Read(ctx context.Context, node *beacon.Client, validators []Validator) (*Ch
 	}
 	c := &Chain{
 		Epoch: clock.EpochOf(present), Heze: ForkEpoch(clock, "heze"), Izar: ForkEpoch(clock, izar.Name),
-		FinalSlot: clock.FirstSlot(state.Finalized), ServiceEpochs: state.ServiceEpochs,
+		FinalSlot: clock.FirstSlot(state.Finalized), ServiceEpochs: state.ServiceEpochs, pending: state,
 	}
 	c.stoppedKeys = map[xmss.PublicKey]bool{}
 	for _, v := range validators {
@@ -116,10 +120,16 @@ func Read(ctx context.Context, node *beacon.Client, validators []Validator) (*Ch
 			c.stoppedKeys[v.XMSS.Key] = true
 		}
 	}
+	if c.TakesRegistrations() { // before the accounts, so that a deposit that is credited in between is not missed
+		if c.deposits, err = node.QueuedDeposits(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.readStakes(ctx, node, validators); err != nil {
 		return nil, err
 	}
-	return c, c.addQueues(ctx, node, state)
+	c.countQueued(validators, clock.GenesisForkVersion)
+	return c, c.addQueues(ctx, node, c.Stakes)
 }
 
 // ForkEpoch returns the epoch of a fork, or Undated.
@@ -207,28 +217,58 @@ func readAccounts(ctx context.Context, node *beacon.Client, indices []duty.Valid
 	return stakes, nil
 }
 
-func (c *Chain) addQueues(ctx context.Context, node *beacon.Client, state beacon.RequestState) error {
-	for _, w := range state.Withdrawals {
-		if s := find(c.Stakes, w.Validator); s != nil {
+// addQueues gives some stakes, which are in order, the ether that is on its way to or from them.
+func (c *Chain) addQueues(ctx context.Context, node *beacon.Client, stakes []*Stake) error {
+	byName := make(map[request.Name]*Stake, len(stakes))
+	for _, s := range stakes {
+		byName[s.Name] = s
+	}
+	for _, d := range c.deposits { // one can wait for weeks, and be credited just before the fork
+		if s := byName[request.Name(d.PublicKey)]; s != nil {
+			s.QueuedGwei += d.Gwei
+		}
+	}
+	for _, w := range c.pending.Withdrawals {
+		if s := find(stakes, w.Validator); s != nil {
 			s.LeavingGwei += w.Gwei
 		}
 	}
-	ours := slices.DeleteFunc(state.Consolidations, func(p beacon.PendingConsolidation) bool { return find(c.Stakes, p.Target) == nil })
+	arriving := slices.DeleteFunc(slices.Clone(c.pending.Consolidations), func(p beacon.PendingConsolidation) bool {
+		return find(stakes, p.Target) == nil
+	})
 	var indices []duty.ValidatorIndex
-	for _, p := range ours {
+	for _, p := range arriving {
 		indices = append(indices, p.Source)
 	}
 	sources, err := readAccounts(ctx, node, indices)
 	if err != nil {
 		return err
 	}
-	for _, p := range ours {
-		find(c.Stakes, p.Target).ArrivingGwei += find(sources, p.Source).Gwei
-		if source := find(c.Stakes, p.Source); source != nil {
-			source.into = find(c.Stakes, p.Target)
+	for _, p := range arriving {
+		find(stakes, p.Target).ArrivingGwei += find(sources, p.Source).Gwei
+		if source := find(stakes, p.Source); source != nil {
+			source.into = find(stakes, p.Target)
 		}
 	}
 	return nil
+}
+
+func (c *Chain) countQueued(validators []Validator, genesis duty.Version) {
+	isKnown := make(map[tbls.PublicKey]bool, len(c.Stakes))
+	for _, s := range c.Stakes {
+		isKnown[s.Key] = true
+	}
+	var unknown []tbls.PublicKey
+	for _, v := range validators {
+		if !isKnown[v.Key] && !v.Stopped {
+			unknown = append(unknown, v.Key)
+		}
+	}
+	for _, isSigned := range c.deposits.Signed(unknown, genesis) {
+		if isSigned {
+			c.Queued++
+		}
+	}
 }
 
 // find returns nil unless some stakes, which are in order, have the index.
@@ -261,6 +301,8 @@ func (c *Chain) ReadRegistrations(ctx context.Context, node *beacon.Client) erro
 	}
 	c.Registrations = slices.Clone(slices.DeleteFunc(all, func(r beacon.PQRegistration) bool { return !concerned[r.Validator] }))
 	maps.DeleteFunc(concerned, func(index duty.ValidatorIndex, _ bool) bool { return find(c.Stakes, index) != nil })
-	c.Others, err = readAccounts(ctx, node, slices.Collect(maps.Keys(concerned)))
-	return err
+	if c.Others, err = readAccounts(ctx, node, slices.Collect(maps.Keys(concerned))); err != nil {
+		return err
+	}
+	return c.addQueues(ctx, node, c.Others)
 }

@@ -83,7 +83,7 @@ func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Durat
 	if err != nil {
 		return err
 	}
-	deposits := readDepositQueue(ctx, c.node, accounts, chain.EpochOf(head), c.last.Deposits)
+	deposits := readDepositQueue(ctx, c.node, accounts, chain.EpochOf(head), chain.GenesisForkVersion, c.last.Deposits)
 	c.last = Registry{Read: time.Now(), Head: head, Accounts: accounts, Deposits: deposits}
 	c.countBlocks(ctx, chain, first, blocks)
 	return nil

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -24,7 +25,7 @@ const shortQueue = 500
 // readDepositQueue returns last if that still answers for all the keys with no account.
 func readDepositQueue(
 	ctx context.Context, node *beacon.Client, accounts map[tbls.PublicKey]*Account, epoch duty.Epoch,
-	last DepositQueue,
+	genesis duty.Version, last DepositQueue,
 ) DepositQueue {
 	var awaited []tbls.PublicKey
 	current := last.epoch == epoch && last.length > shortQueue
@@ -40,11 +41,12 @@ func readDepositQueue(
 	if current {
 		return last
 	}
-	queued, err := node.QueuedDeposits(ctx)
+	all, err := node.QueuedDeposits(ctx)
 	if err != nil {
 		return DepositQueue{Problem: err.Error()}
 	}
-	queue := DepositQueue{Waiting: map[tbls.PublicKey]bool{}, epoch: epoch, length: len(queued)}
+	queued := last.signedIn(all, awaited, genesis)
+	queue := DepositQueue{Waiting: map[tbls.PublicKey]bool{}, epoch: epoch, length: len(all)}
 	var left []tbls.PublicKey // their deposits may have been credited since the accounts were read
 	for _, key := range awaited {
 		queue.Waiting[key] = queued[key]
@@ -60,6 +62,17 @@ func readDepositQueue(
 		queue.Waiting[key] = true
 	}
 	return queue
+}
+
+// signedIn is beacon.DepositQueue.Signed, and checks no signature again for a key that has waited in q.
+func (q DepositQueue) signedIn(all beacon.DepositQueue, keys []tbls.PublicKey, genesis duty.Version) map[tbls.PublicKey]bool {
+	signed := all.Signed(slices.DeleteFunc(slices.Clone(keys), func(key tbls.PublicKey) bool { return q.Waiting[key] }), genesis)
+	for _, d := range all {
+		if q.Waiting[d.PublicKey] {
+			signed[d.PublicKey] = true
+		}
+	}
+	return signed
 }
 
 // readDeposit gives a status to a validator that has no account.
