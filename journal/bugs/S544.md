@@ -1,6 +1,6 @@
 # S544: members that cannot read the opening sign on with a halted key
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed for upgraded members. Holders that stay on v0.2.0 have the cause of [S545](S545.md), which is open.
 
 Case: halted-key-old-members
 
@@ -10,10 +10,22 @@ Case: halted-key-old-members
 
 **Cause.** Only the opening has the halt. A member must read the lane again only once its key has lain idle, and v0.2.0 never reads it.
 
-**Fix.** None. The command says that the key may still sign ([W531](W531.md)). v0.2.0 cannot be changed. An upgraded member cannot tell this from any other outage of its node, so the only rule would stop every unmigrated committee whose execution nodes are down. We did not try that.
+**Fix.** Until a member has read the opening, it plans under a lease of two epochs. Its own reading renews that. So does the word of 2f + 1 witnesses, whom it already asks in each epoch, that they know of no opening which concerns it.
+The pool sends an opening only once 2f + 1 witnesses have saved it, and an opening passes an idle key only once each lease has ended. [The model](../../model/chainlog/leases.go) has a control for each part.
 
-Left to try: where the log has lost a move and nobody shows it, the opening is what lets the restored members sign again. `pool migrate` could doubt each key that votes on the chain while its logged members have not passed their start check.
+Only the last option was built.
 
-**Cost.** None.
+| Option | Verdict |
+|---|---|
+| `pool migrate` doubts a key that votes while its logged members await their start check | It misses holders that are down at that moment, and the halt that follows stops no holder |
+| Each plan needs a fresh reading | One shared execution node's outage stops an unmigrated pool |
+| Peers pass the opening on | Restored witnesses refuse the calls of operators that their log lacks, as in seed 1471 |
+| Only a witness that reads the lane gives its word | Two witnesses that upgrade with no node stop the committee |
+| **A lease, and an announcement before the opening** | Chosen. A healthy pool signs through its migration with no execution node at all |
 
-**Test.** Marked as expected to fail: `TestAHaltThatTheMembersCannotReadStopsTheirKey`. `make upgrade-histories` counts these cases.
+It assumes what the migration does: at most f witnesses lie, lose their files, or run an earlier release. A member that no longer serves the pool has no lease, and stops only once its key has lain idle.
+
+**Cost.** In an unmigrated pool, a member stops planning if it has no execution node and also reaches fewer than 2f + 1 witnesses. With no node, a halt of one of its keys stops its other keys of that pool too.
+`pool apply` of an opening needs 2f + 1 witnesses. There is one new step, one file at the witnesses, and two optional fields.
+
+**Test.** `TestAHaltThatTheMembersCannotReadStopsTheirKey`, the two `lease_test.go`, and six mutants `lease-*`. `TestDrawnUpgrades` excuses no such case any more.

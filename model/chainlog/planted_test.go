@@ -154,6 +154,13 @@ var planted = map[string]string{
 	"claimsAnyHalt":  "migrate-claims-any-halt",
 	"fewConfirmHalt": "migrate-few-confirm-a-halt",
 
+	"noLease":         "lease-never-ends",
+	"fewAssents":      "lease-by-few-witnesses",
+	"unannounced":     "lease-opening-unannounced",
+	"announcedInRAM":  "lease-announcement-is-lost",
+	"forgetsRefusal":  "lease-forgets-a-refusal",
+	"trustsYoungLane": "lease-is-not-awaited",
+
 	"ownGuardianOnly": "lineage-unread",
 	"anyLineage":      "lineage-left-out",
 	"skipsTakeovers":  "lineage-skips-takeovers",
@@ -174,7 +181,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, openings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, lineages{}} {
+	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, openings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

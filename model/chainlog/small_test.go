@@ -166,6 +166,17 @@ func TestHalts(t *testing.T) {
 	})
 }
 
+func TestLeases(t *testing.T) {
+	expectAll(t, signsWithNoNode, map[leases]string{
+		{noLease: true}:         haltBinds,
+		{fewAssents: true}:      haltBinds,
+		{unannounced: true}:     haltBinds,
+		{announcedInRAM: true}:  haltBinds,
+		{forgetsRefusal: true}:  haltBinds,
+		{trustsYoungLane: true}: noOverlap,
+	})
+}
+
 func TestLineages(t *testing.T) {
 	expectAll(t, opensPastAThief, map[lineages]string{
 		{ownGuardianOnly: true}: seesOpening,

@@ -30,6 +30,9 @@ type Head struct {
 	Read   bool // the reading has succeeded
 	// Epoch is that of the head, unless the lane has a record that may be the opening of another old log than ours.
 	Epoch duty.Epoch
+	// LeaseEnd is the first epoch for which neither our readings nor the witnesses rule out an opening that ends our keys.
+	// It is zero for a pool that we do not serve.
+	LeaseEnd duty.Epoch
 }
 
 // Clears reports whether the view shows no end of a generation, and 2f of its other members have given the same view.

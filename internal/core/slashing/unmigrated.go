@@ -77,8 +77,9 @@ func (g *Guard) wasNeverActive(v *cluster.Validator) bool {
 	return !stored.plan.written && !stored.adopted.written && stored.history.covers(v.Generation)
 }
 
-// mayBeHalted reports whether a migration may have halted a key unseen, and the key has then been silent for long enough to
-// pass a doppelganger check elsewhere. The watermark's target is the epoch after that of the last vote.
+// mayBeHalted reports whether a migration may have halted a key unseen, and either our lease has ended, or the key has been
+// silent for long enough to pass a doppelganger check elsewhere.
+// The watermark's target is the epoch after that of the last vote.
 func (g *Guard) mayBeHalted(v *cluster.Validator) bool {
 	if !v.OfOldLog {
 		return false
@@ -86,6 +87,9 @@ func (g *Guard) mayBeHalted(v *cluster.Validator) bool {
 	head := g.views[v.Pool].Head
 	if head.Opened || max(head.Epoch, g.vouchedIn[v.Pool])+1 >= g.latestEpoch {
 		return false
+	}
+	if head.LeaseEnd != 0 && head.LeaseEnd <= g.latestEpoch {
+		return true
 	}
 	return g.store.Watermark(v.PublicKey).Target+idleEpochs <= g.latestEpoch
 }

@@ -1,6 +1,7 @@
 package keyapi
 
 import (
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -19,6 +20,9 @@ var (
 
 	// OfferOldLog brings the whole old log, page by page from its first entry, to an operator that reports LacksOldLog.
 	OfferOldLog = declare[[]poollog.Decided, None]("offer-old-log", maxWithEntries)
+
+	// AnnounceOpening has a witness save the guardian's signed opening, before the pool sends it.
+	AnnounceOpening = declare[mandate.Mandate, None]("announce-opening", maxWithEntries)
 )
 
 // LacksOldLog is the Problem in the Readings of an operator whose old log does not lead to the lane's opening.

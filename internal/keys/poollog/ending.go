@@ -24,7 +24,10 @@ type Ending struct {
 	Signature *manifest.Signature `codec:"4,signature"`
 	// Endorsement is an upgraded witness's vote for the dead end that names its copy's witnesses.
 	Endorsement manifest.Signature `codec:"100,dead_end_endorsement"`
-	Unknown     codec.Unknown
+	// Openings has the end of each opening that the operator has read, or that the pool has announced to it.
+	Openings []manifest.Digest `codec:"101,opening_ends"`
+	Halts    bool              `codec:"102,halts"` // one of those halts a key of the caller
+	Unknown  codec.Unknown
 }
 
 // SignEnd returns an upgraded witness's signature on the last entry of its copy.

@@ -16,12 +16,10 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -34,15 +32,8 @@ var (
 	upgrades  = flag.Uint64("upgrades", 8, "how many drawn upgrades to run")
 )
 
-// What no rule can prevent. The histories draw these too, and count them.
-const (
-	// Before the opening, an image that is at most two epochs old looks like a power cut.
-	openFreshImage = "OPEN: two committees before the opening, after the restore of a fresh image"
-	// The members of a dropped move sign on until they can read the opening.
-	openUnseenBranch = "OPEN: two committees, while a branch that nobody showed has not read the opening"
-	// So do those of a halted key. The command says that it may still sign.
-	openUnreadHalt = "OPEN: a halted key signs on, while its members have not read the halt"
-)
+// openFreshImage is drawn too, and counted. Before the opening, an image that is at most two epochs old looks like a power cut.
+const openFreshImage = "OPEN: two committees before the opening, after the restore of a fresh image"
 
 // TestDrawnUpgrades runs whole operators from v0.2.0's folders, through moves, outages of machines and of each kind of
 // node, restores, forks, takeovers, true vouches and the migration. No two committees may publish a vote of one key in one
@@ -56,7 +47,6 @@ func TestDrawnUpgrades(t *testing.T) {
 
 func TestAHaltThatTheMembersCannotReadStopsTheirKey(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S544", "the halted key has landed [1-9] votes")
 	synctest.Test(t, func(t *testing.T) {
 		runUpgrade(t, 0, func(h *history) {
 			log := h.oldLog()
@@ -85,9 +75,8 @@ type history struct {
 	beforeMove oldBranch // the old log of the first images
 	branches   int
 
-	openedIn, confirmedIn, healedIn duty.Epoch // zero until then
-	freshImageIn                    duty.Epoch
-	secondWasAway                   bool // at the migration
+	openedIn, healedIn duty.Epoch // zero until then
+	freshImageIn       duty.Epoch
 }
 
 func runUpgrade(t *testing.T, seed uint64, play func(*history)) {
@@ -283,7 +272,6 @@ func (h *history) command() {
 
 // migrateAnyhow accepts every doubt, and gives up on each silent witness. The pool may be unable to call the second committee.
 func (h *history) migrateAnyhow(cutOff bool) {
-	h.secondWasAway = cutOff || !slices.ContainsFunc(committees[1], func(name string) bool { return h.machines[name].stop != nil })
 	if dial := h.pool.Dial; cutOff {
 		h.tell("the pool cannot call the second committee")
 		defer func() { h.pool.Dial = dial }()
@@ -304,13 +292,11 @@ func (h *history) migrateAnyhow(cutOff bool) {
 		return
 	}
 	h.openedIn = sentIn + 1 // at the latest
-	h.secondWasAway = h.secondWasAway || !h.pool.State().Admitted(cluster.OperatorID(len(committees[0])))
 	h.tell("the pool migrates", "by epoch", h.openedIn)
 	if halts := h.pool.Halts(h.ctx); len(halts) > 0 {
 		h.tell("a key is halted", halts)
 		if !slices.ContainsFunc(halts, func(halt coordinator.Halt) bool { return len(halt.Unconfirmed) > 0 }) {
 			h.tell("its members confirm the halt")
-			h.confirmedIn = h.overview().Epoch
 		}
 	}
 }
@@ -329,9 +315,9 @@ func (h *history) heal() {
 func (h *history) judge() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	halted, logged := map[tbls.PublicKey]bool{}, map[tbls.PublicKey]string{} // with one of its members
+	halted := map[tbls.PublicKey]bool{}
 	for v := range h.pool.State().Validators() {
-		halted[v.PublicKey], logged[v.PublicKey] = v.Halted, h.pool.State().Operators[v.Members()[0]].Name
+		halted[v.PublicKey] = v.Halted
 	}
 	failures := map[string]duty.Epoch{}
 	blame := func(v vote, what, excuse string) {
@@ -347,12 +333,10 @@ func (h *history) judge() {
 			h.cases["a key votes in the end"] = true
 		}
 		if v.committee == 1 && h.votes[vote{v.validator, v.epoch, 0}] {
-			blame(v, "two committees", h.excuseOfOverlap(v, slices.Contains(committees[0], logged[h.Seen.Validators[v.validator].PublicKey])))
+			blame(v, "two committees", h.excuseOfOverlap(v))
 		}
-		if key := h.Seen.Validators[v.validator].PublicKey; halted[key] && v.epoch > h.openedIn {
-			hasConfirmed := h.confirmedIn != 0 && v.epoch > h.confirmedIn && slices.Contains(committees[v.committee], logged[key])
-			isUnread := h.signsOn(v) && !hasConfirmed
-			blame(v, "a halted key signs", map[bool]string{true: openUnreadHalt}[isUnread])
+		if halted[h.Seen.Validators[v.validator].PublicKey] && v.epoch > h.openedIn {
+			blame(v, "a halted key signs", "")
 		}
 	}
 	for _, failure := range slices.Sorted(maps.Keys(failures)) {
@@ -360,13 +344,10 @@ func (h *history) judge() {
 	}
 }
 
-func (h *history) excuseOfOverlap(second vote, isUnlogged bool) string {
+func (h *history) excuseOfOverlap(second vote) string {
 	first := vote{second.validator, second.epoch, 0}
-	switch {
-	case h.freshImageIn != 0 && h.freshImageIn <= second.epoch && (h.openedIn == 0 || h.signsOn(first) || h.signsOn(second)):
+	if h.freshImageIn != 0 && h.freshImageIn <= second.epoch && (h.openedIn == 0 || h.signsOn(first) || h.signsOn(second)) {
 		return openFreshImage
-	case isUnlogged && h.secondWasAway && h.openedIn != 0 && second.epoch+1 >= h.openedIn && h.signsOn(second):
-		return openUnseenBranch
 	}
 	return ""
 }

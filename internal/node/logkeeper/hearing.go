@@ -27,6 +27,7 @@ type hearing struct {
 	epoch duty.Epoch // in which we asked
 	// locked has the sharings of the entries on which they are locked. The hot key may hold the votes that decide one.
 	locked []poollog.Outcome
+	words  words
 }
 
 // account is what one operator has told us.
@@ -56,6 +57,7 @@ func (p *pool) followOldLog(ctx context.Context, r *readings) (reload bool) {
 	if others > r.old.witnesses.F() {
 		r.comparedIn = &epoch
 	}
+	p.lease.hear(heard.words, r.old.witnesses, epoch)
 	p.oldLogDueAt = time.Now().Add(p.slot() / 2)
 	if heard.done {
 		heard.epoch = epoch
@@ -97,7 +99,7 @@ func (p *pool) hear(
 	for _, operator := range asked {
 		calls.Go(func() { accounts <- p.askOf(ctx, r, operator, ours) })
 	}
-	agreed := 0
+	agreed, hasUnloggedShares := 0, sync.OnceValue(func() bool { return p.mayHaveUnloggedShares(r) })
 	for range asked {
 		a := <-accounts
 		if a.further != nil {
@@ -116,7 +118,9 @@ func (p *pool) hear(
 		if a.ShowsNoMore(r.old.digests) {
 			agreed++
 		}
-		if heard.done = agreed >= r.old.witnesses.Threshold(); heard.done && !isShort {
+		heard.words.add(a.Ending, r.old.head.Entry, hasUnloggedShares)
+		needsMore := r.problem != nil && heard.words.assents < r.old.witnesses.Threshold() && heard.words.objections <= r.old.witnesses.F()
+		if heard.done = agreed >= r.old.witnesses.Threshold(); heard.done && !isShort && !needsMore {
 			time.AfterFunc(stragglerTime, cancel)
 		}
 	}
@@ -127,7 +131,7 @@ func (p *pool) hear(
 func (p *pool) askOf(ctx context.Context, r *readings, operator manifest.OperatorRecord, ours func() []poollog.Decided) account {
 	a := account{from: operator.Member()}
 	if operator.Identity == p.keeper.Self.Identity {
-		a.Ending = p.ownEnding(r)
+		a.Ending = p.endingFor(r, operator.Identity)
 		return a
 	}
 	dialling, cancel := context.WithTimeout(ctx, p.patience())

@@ -138,7 +138,7 @@ func (c call) fetchDropped(digest manifest.Digest) (poollog.Decided, error) {
 // ending answers keyapi.Ending. A witness that is back from an old disk catches up before it signs.
 func (c call) ending(keyapi.None) (poollog.Ending, error) {
 	r := c.brief()
-	ending := c.ownEnding(r)
+	ending := c.endingFor(r, c.caller)
 	if !slices.Contains(r.old.witnesses, c.keeper.Self.Member()) {
 		return ending, nil
 	}
@@ -150,8 +150,10 @@ func (c call) ending(keyapi.None) (poollog.Ending, error) {
 	return ending, nil
 }
 
-func (p *pool) ownEnding(r *readings) poollog.Ending {
-	return poollog.Ending{Head: r.old.head, Lock: r.old.lock, Lost: p.keeper.HasHadMore(p.id, r.old.head)}
+func (p *pool) endingFor(r *readings, caller manifest.Key) poollog.Ending {
+	ending := poollog.Ending{Head: r.old.head, Lock: r.old.lock, Lost: p.keeper.HasHadMore(p.id, r.old.head)}
+	ending.Openings, ending.Halts = p.openingsFor(r, caller)
+	return ending
 }
 
 // oldEntriesAfter answers keyapi.Fetch. For a copy that ours does not continue, it has at most the dead end.

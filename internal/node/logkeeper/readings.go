@@ -28,6 +28,7 @@ type readings struct {
 	hearing hearing
 	// comparedIn is the last epoch in which f+1 other operators have shown no more of the old log, or nil.
 	comparedIn *duty.Epoch
+	leaseEnd   duty.Epoch
 
 	scout   *poollog.Scout // only the pool's own goroutine uses it
 	scouted lane.List
@@ -142,6 +143,8 @@ type View struct {
 	Unheard bool
 	// Locked has the sharings that the old log may have beyond that end, until the lane is open.
 	Locked []poollog.Outcome
+	// YoungOpening says that the members of a move which the opening has left out may still sign.
+	YoungOpening bool
 }
 
 // Why there is no view, besides a failed reading.
@@ -156,6 +159,7 @@ func viewEnd(start duty.Epoch) duty.Epoch { return max(start, 2) - 2 }
 
 func (r *readings) view(from copied, start duty.Epoch) View {
 	view := View{Tip: from.list.TipAt(r.before(from.list, viewEnd(start))), State: from.state, OldLog: r.old.head}
+	view.YoungOpening = r.hasYoungOpening()
 	// An opening has the signed ends of 2f+1 witnesses, which hold even if a reorg drops it.
 	if !r.head.state.Opened {
 		view.Unheard, view.Locked = !r.hearing.done || r.hearing.epoch < start, r.hearing.locked

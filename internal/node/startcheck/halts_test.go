@@ -31,9 +31,9 @@ func TestTheEngineHearsOfAHaltWithOrWithoutAView(t *testing.T) {
 		}
 		w.restart()
 		w.runTo(12)
-		expect("before the opening", slashing.Head{Read: true, Epoch: 12}, true)
+		expect("before the opening", slashing.Head{Read: true, Epoch: 12, LeaseEnd: 14}, true)
 		w.ledger.SetFault(1, ledger.Fault{Down: true})
-		expect("with no node", slashing.Head{}, true)
+		expect("with no node", slashing.Head{LeaseEnd: 14}, true)
 		view.Store(&logkeeper.View{State: opened, Unheard: true})
 		expect("with no view", slashing.Head{Opened: true}, true)
 		view.Store(&logkeeper.View{State: opened})

@@ -118,6 +118,7 @@ func (p *pool) run(ctx context.Context) {
 // readHead takes the epoch before the state, so that the state has all records up to that epoch's head.
 func (p *pool) readHead() (state *poolstate.State, head slashing.Head) {
 	head.Epoch, head.Read = p.Logs.LaneEpoch(p.id)
+	head.LeaseEnd = p.Logs.LeaseEnd(p.id)
 	switch state = p.Logs.Head(p.id); {
 	case state == nil:
 	case state.Opened:
@@ -271,7 +272,7 @@ func (p *pool) look(ctx context.Context) {
 	if own.noView = err; err != nil {
 		return
 	}
-	old := oldEnd{view.OldLog.Entry, len(view.Locked) > 0, view.State.Opened}
+	old := oldEnd{view.OldLog.Entry, len(view.Locked) > 0, view.State.Opened && !view.YoungOpening}
 	if own.view != nil && *own.view == *answerOf(view) && own.old == old {
 		return
 	}

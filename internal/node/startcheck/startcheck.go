@@ -41,6 +41,7 @@ type Logs interface {
 	Read() <-chan struct{}
 	Head(pool manifest.Digest) *poolstate.State
 	LaneEpoch(pool manifest.Digest) (_ duty.Epoch, read bool)
+	LeaseEnd(pool manifest.Digest) duty.Epoch
 	FinalView(pool manifest.Digest, start duty.Epoch) (logkeeper.View, error)
 	View(ctx context.Context, pool manifest.Digest, start duty.Epoch) (logkeeper.View, error)
 }

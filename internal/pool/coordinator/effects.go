@@ -33,7 +33,7 @@ func (c *command) beforeSending(mandates []mandate.Mandate) error {
 			return err
 		}
 	}
-	if err := cmp.Or(c.checkGivingUp(mandates), c.checkMembersFollow(mandates)); err != nil {
+	if err := cmp.Or(c.checkGivingUp(mandates), c.checkMembersFollow(mandates), c.announceOpening(mandates)); err != nil {
 		return err
 	}
 	// A mandated plan looks like a new one once its keys are withdrawn. That is right only after a bar.

@@ -195,7 +195,11 @@ func (p *Pool) ApplyOpening(ctx context.Context, signed *mandatefile.File, owned
 	if err := p.With(Options{owned: owned}).Apply(ctx, signed); err != nil {
 		return err
 	}
-	return p.newCommand(ctx).finishMigration(signed.DeadEnd)
+	deadEnd := signed.DeadEnd
+	if opening := signed.Mandates[0].OpenLane; opening != nil && opening.HotKey.Ed25519 != p.State().HotKey.Key {
+		deadEnd = nil // another opening has landed, whose hot key migrateAgain must judge
+	}
+	return p.newCommand(ctx).finishMigration(deadEnd)
 }
 
 // checkDraftedOpening holds an opening that was signed elsewhere to what is known today.
@@ -206,6 +210,18 @@ func (c *command) checkDraftedOpening(mandates []mandate.Mandate) error {
 				old.CheckDraft(c.ctx, c.folder.Store, m.OpenLane),
 				old.CheckStops(m.OpenLane, c.options.owned, c.Payment.ExportTo != ""),
 			); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// announceOpening comes before an opening is sent, or is given to another wallet.
+func (c *command) announceOpening(mandates []mandate.Mandate) error {
+	for _, m := range mandates {
+		if old := c.Unmigrated(); m.OpenLane != nil && old != nil {
+			if err := old.Announce(c.ctx, m); err != nil {
 				return err
 			}
 		}
