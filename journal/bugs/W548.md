@@ -1,6 +1,6 @@
 # W548: after a migration, the status says that healthy members on v0.2.0 do not answer
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed.
 
 Case: migration-silences-old-members
 
@@ -10,8 +10,8 @@ Case: migration-silences-old-members
 
 **Cause.** Since the fix of [X534](X534.md), a migration makes a new hot key. v0.2.0 never learns of it, and refuses the link.
 
-**Fix.** Not tried. The status could call such an operator again with the reader's key, and report its release.
+**Fix.** In a pool with an old log, `Caller.Call` tries the reader's key after a refusal, and keeps that connection only if the operator runs v0.2.0. So the status, the page and every command see such an operator as they did with v0.3.0. The planner's own second call is gone.
 
-**Cost.** None.
+**Cost.** In such a pool, an operator that refuses a call is dialled twice. One that times out is not.
 
-**Test.** Marked as expected to fail: `TestTheStatusOfAMigratedPoolAsksAnOldMemberToUpgrade`, with a stand-in for v0.2.0.
+**Test.** `TestTheStatusOfAMigratedPoolAsksAnOldMemberToUpgrade`, with a stand-in for v0.2.0. `TestScriptAPoolOfTheSecondReleaseMigratesThroughKills` checks the status beside the real one.

@@ -9,13 +9,11 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/released"
 )
 
 func TestTheStatusOfAMigratedPoolAsksAnOldMemberToUpgrade(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W548", "the status has 1 silent and 0 outdated operators")
 	revive(t, "943b0e31", func(r *revival) {
 		r.startAll(released.Operators)
 		former := manifest.KeyOf(r.pool.Folder().HotKey())

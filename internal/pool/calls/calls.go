@@ -39,15 +39,32 @@ type Caller struct {
 	Operators manifest.Roster // their latest records
 	Dial      Dial
 	Timeout   time.Duration
-	// TakesOutdated lets Conns ask an operator of the release before the chain's log. Only a migration does,
-	// and the status before it.
+	// HasOldLog says that operators may run the release before the chain's log. Those never learn of the migration's hot key.
+	HasOldLog bool
+	// TakesOutdated lets Conns ask such an operator. Only a migration and the status do.
 	TakesOutdated bool
 	Idle          *Idle // where Conns leave their connections, and look for them; it may be nil
 }
 
 // Call connects to an operator, and greets it. ctx bounds only that.
+// An outdated operator that refuses our key is called with the reader's, so that it does not look dead.
 func (c Caller) Call(ctx context.Context, record manifest.OperatorRecord) (*keyapi.Conn, keyapi.Welcome, error) {
-	conn, err := c.Dial(ctx, record, c.Key)
+	conn, welcome, refusal := c.callWith(ctx, record, c.Key)
+	if refusal == nil || !c.HasOldLog || ctx.Err() != nil || errors.Is(explain(refusal), ErrSilent) || c.Key.Equal(manifest.ReaderKey(c.Pool)) {
+		return conn, welcome, refusal
+	}
+	conn, welcome, err := c.callWith(ctx, record, manifest.ReaderKey(c.Pool))
+	if err == nil {
+		if welcome.Version < keyapi.FirstOnChain {
+			return conn, welcome, nil
+		}
+		_ = conn.Close()
+	}
+	return nil, keyapi.Welcome{}, refusal
+}
+
+func (c Caller) callWith(ctx context.Context, record manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, keyapi.Welcome, error) {
+	conn, err := c.Dial(ctx, record, key)
 	if err != nil {
 		return nil, keyapi.Welcome{}, err
 	}

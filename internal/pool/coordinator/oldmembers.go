@@ -1,17 +1,13 @@
 package coordinator
 
 import (
-	"errors"
 	"fmt"
 	"iter"
-	"maps"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
-	"github.com/splitkey/splitkey/internal/pool/calls"
 )
 
 // checkMembersFollow fails if some mandates change the policy of a committee that needs a member of the release before the
@@ -46,27 +42,6 @@ func (c *command) checkMembersFollow(mandates []mandate.Mandate) error {
 	}
 	return fmt.Errorf("nothing was changed: members on v0.2.0 cannot learn of a new policy, so their committees would lose their "+
 		"blocks, or keep the old policy. These must upgrade first: %s", c.names(behind))
-}
-
-// findOutdated calls, as a reader, the operators that have refused us. One of the earlier release knows nothing of the hot
-// key that the migration has named, and so looks dead to that key.
-func (c *command) findOutdated() {
-	refusing := filter(slices.Collect(maps.Keys(c.silent)), func(id cluster.OperatorID) bool {
-		return !c.isOutdated(id) && !errors.Is(c.silent[id], calls.ErrSilent)
-	})
-	if len(refusing) == 0 || !c.folder.Definition.HasOldLog() {
-		return
-	}
-	reader := c.Pool.Caller()
-	reader.Key = manifest.ReaderKey(reader.Pool)
-	conns := reader.Connect(c.ctx, nil)
-	defer conns.Close()
-	conns.RollCall(refusing)
-	for id, err := range conns.Results() {
-		if errors.Is(err, calls.ErrOutdated) {
-			c.silent[id] = err
-		}
-	}
 }
 
 // neededOldMembers returns the outdated members of each committee that has no threshold without them, by validator id.

@@ -36,7 +36,6 @@ func (c *command) callMembers(committees [][]cluster.OperatorID) {
 	if c.ask(func(conns *calls.Conns) { conns.RollCall(members) }); len(c.silent) > silent {
 		c.rollCall()
 	}
-	c.findOutdated()
 }
 
 func (c *command) isOutdated(id cluster.OperatorID) bool {
