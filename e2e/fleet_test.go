@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/released"
@@ -48,6 +49,7 @@ type fleet struct {
 	environment []string
 	steps       [][]string     // of docs/pool.md
 	counted     chain.Overview // since which no attestation may be missed
+	stoppedIn   duty.Epoch     // the first in which the imported key owes none, or zero
 }
 
 func newFleet(t *testing.T, release string) *fleet {
@@ -210,6 +212,9 @@ func (f *fleet) expectNoneMissed() {
 	var votes, blocks chain.Tally
 	for i, v := range f.overview().Validators {
 		was := f.counted.Validators[i]
+		if f.stoppedIn != 0 && v.PublicKey.String() == importedKey {
+			v.Attestations.Owed = was.Attestations.Owed + int(f.stoppedIn-1-was.LastAttested)
+		}
 		votes.Owed, votes.Landed = votes.Owed+v.Attestations.Owed-was.Attestations.Owed, votes.Landed+v.Attestations.Landed-was.Attestations.Landed
 		blocks.Owed, blocks.Landed = blocks.Owed+v.Proposals.Owed-was.Proposals.Owed, blocks.Landed+v.Proposals.Landed-was.Proposals.Landed
 	}

@@ -3,12 +3,14 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +18,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/known"
@@ -47,6 +50,10 @@ func TestScriptAPoolOfTheSecondReleaseMigratesThroughKills(t *testing.T) {
 	f.killMigrations()
 	f.follow(migrateStep)
 	f.expectRefusal(second)
+	status := f.do(thisRelease, "splitkey", "pool", "status", "--dir", "tidewell")
+	if expectLines(t, status, "These operators MUST UPGRADE…: erin."); strings.Contains(status, "not answer") {
+		f.Errorf("the status takes Erin for silent:\n%s", status)
+	}
 	f.upgrade("erin")
 	f.replaceAndStop()
 }
@@ -72,8 +79,13 @@ func TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded(t *testing.T) 
 	f.do(thisRelease, slices.Concat([]string{"splitkey", "pool", "sign", "opening.json", "--yes"}, guardianFlags)...)
 	f.pool(thisRelease, "apply", "opening.json")
 	f.follow(migrateStep)
-	if out, _ := f.try(thisRelease, "splitkey", "pool", "status", "--dir", "copy"); strings.Contains(out, "NOT MIGRATED") {
-		f.Errorf("a copy with the former hot key has not found the migration:\n%s", out)
+	out, err := f.try(thisRelease, "splitkey", "pool", "status", "--dir", "copy")
+	if exit, failed := errors.AsType[*exec.ExitError](err); !failed || exit.ExitCode() != 1 || strings.Contains(out, "NOT MIGRATED") {
+		f.Errorf("a copy with the former hot key must find the migration, and exit 1 for its key, but gives %v:\n%s", err, out)
+	}
+	expectLines(t, out, "The log has … final.\nthe members were not asked about the validators: …hot key…")
+	if out := f.do(thisRelease, "splitkey", "pool", "status", "--dir", "copy", "--read-only"); strings.Contains(out, "NOT MIGRATED") {
+		f.Errorf("a copy that only reads has not found the migration:\n%s", out)
 	}
 	f.ok(os.WriteFile(f.path("copy", "pool.vault"), must(os.ReadFile(f.path("tidewell", "pool.vault"))), 0o600)) // the new hot key
 	if out := f.do(thisRelease, "splitkey", "pool", "status", "--dir", "copy"); strings.Contains(out, "NOT MIGRATED") {
@@ -184,8 +196,7 @@ func TestScriptAPoolOfTheThirdReleaseUpgradesOneByOne(t *testing.T) {
 	f.upgrade("alice", "bob")
 	f.guarded(thisRelease, "refresh", "--all")
 	f.upgrade("carol", "dave", "erin")
-	f.guarded(thisRelease, "replace", "dave")
-	f.expectNoneMissed()
+	f.replaceAndStop()
 }
 
 // upgrade kills each operator in turn, and kills it again as soon as this release has opened its files.
@@ -268,9 +279,9 @@ func (f *fleet) expectRefusal(release string) {
 // replaceAndStop shows that the migrated pool can move its keys, and let one go.
 func (f *fleet) replaceAndStop() {
 	f.guarded(thisRelease, "replace", "dave")
+	f.expectNoneMissed()
 	f.guarded(thisRelease, "stop", "owner/keystore.json", "--keystore-password-file", "owner/keystore.password",
 		"--export", "stopped.json", "--yes")
-	f.expectNoneMissed()
 	for key, v := range readVault(f.T, f.path("dave")).Validators {
 		for _, held := range v.Generations {
 			if held.Share != nil {
@@ -288,6 +299,8 @@ func (f *fleet) replaceAndStop() {
 	f.ok(json.Unmarshal(must(os.ReadFile(f.path("stopped.json"))), &history))
 	last := history.Data[0].Votes[0].Target
 	f.eventually("the stop has passed", func() bool { return uint64(f.overview().Epoch) > last+1 })
+	f.stoppedIn = duty.Epoch(last + 1)
+	f.expectNoneMissed()
 	for _, v := range f.overview().Validators {
 		if stopped := v.PublicKey.String() == importedKey; stopped != (uint64(v.LastAttested) <= last) || v.Slashed {
 			f.Errorf("the stopped key's history ends in epoch %d, and the chain has %+v", last, v)

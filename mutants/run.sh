@@ -10,6 +10,7 @@
 # Where the simulation cannot see a bug, the mutant names a package and a test instead.
 # A mutant with a seed (history) must also break a promise (broken) in the drawn histories from that seed on.
 # With leaving=true, those are the histories in which validators leave.
+# Where a rule has a guard in each of two files, a mutant names another that is planted too (with).
 #
 # Mutants that change only the bodies of functions share one build. Any other costs a build of its own.
 # SEEDS is how many seeds a mutant may survive, and CORES how many cores to use.

@@ -22,7 +22,15 @@ type build struct {
 func plan(dir string, mutants []*mutant) (shared *build, apart []*build, err error) {
 	byFile := map[string][]*mutant{}
 	for _, m := range mutants {
-		byFile[m.file] = append(byFile[m.file], m)
+		if m.with == nil {
+			byFile[m.file] = append(byFile[m.file], m)
+			continue
+		}
+		own, err := newBuild(dir, []*mutant{m}, map[string]string{m.file: m.mutated, m.with.file: m.with.mutated})
+		if err != nil {
+			return nil, nil, err
+		}
+		apart = append(apart, own)
 	}
 	files := map[string]string{plantedFile: plantedSource}
 	for file, its := range byFile {

@@ -17,6 +17,7 @@ type mutant struct {
 
 	file     string
 	old, new []string
+	with     *mutant // is planted too, in another file; it may be nil
 
 	pkg, test       string
 	check, from     string
@@ -29,7 +30,7 @@ type mutant struct {
 
 // printFields follows a mutant's assignments in a shell. It ends each value with a zero byte, and each field with a one.
 const printFields = `
-for field in file old new package test check from scenario history broken leaving; do
+for field in file old new package test check from scenario history broken leaving with; do
 	values="$field[@]"
 	printf '%s\0' "${!values}"
 	printf '\1'
@@ -73,13 +74,23 @@ func read(name string) (*mutant, error) {
 	}
 	fields := strings.Split(string(printed), "\x00\x01")
 	about, _, _ := strings.Cut(strings.TrimPrefix(string(text), "# "), "\n")
-	return &mutant{
+	m := &mutant{
 		name: name, about: about,
 		file: fields[0], old: strings.Split(fields[1], "\x00"), new: strings.Split(fields[2], "\x00"),
 		pkg: fields[3], test: fields[4],
 		check: fields[5], from: cmp.Or(fields[6], "1"), scenario: fields[7],
 		history: fields[8], broken: fields[9], leaving: fields[10] != "",
-	}, nil
+	}
+	if with := fields[11]; with != "" {
+		if m.with, err = read(with); err != nil {
+			return nil, err
+		}
+		if m.with.file == m.file || m.with.with != nil {
+			return nil, fmt.Errorf("%s must change one file, and another than ours", with)
+		}
+		err = m.with.apply()
+	}
+	return m, err
 }
 
 func (m *mutant) apply() error {

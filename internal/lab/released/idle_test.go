@@ -36,13 +36,18 @@ func (r *revival) expectEveryKeyToAwaitTheMigration() {
 
 func TestFoldersThatAreUpgradedAtOnceSignBeforeTheMigration(t *testing.T) {
 	t.Parallel()
-	revive(t, "943b0e31", func(r *revival) {
-		r.startChainAfter(1)
-		for _, name := range released.Operators {
-			r.startOperator(name)
-		}
-		r.expectEveryKeyToSign("after the upgrade")
-	})
+	for _, commit := range released.Commits {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			revive(t, commit, func(r *revival) {
+				r.startChainAfter(1)
+				for _, name := range released.Operators {
+					r.startOperator(name)
+				}
+				r.expectEveryKeyToSign("after the upgrade")
+			})
+		})
+	}
 }
 
 func TestIdleFoldersSignAfterAVouch(t *testing.T) {
