@@ -1,10 +1,20 @@
 # M162: A former guardian can bar a pool's migration for good
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Open for a guardian that has signed a takeover, and listed under the [known issues](../../docs/limits.md#known-issues). Fixed for any other.
 
-**What happens.** A former guardian sends an opening with an end that no log has. If the old log has a takeover, or the guardian in force also came before that one, its lineage could be that of a longer log. Readers then take no later opening.
+**Found by** a developer.
+
+**How it shows.** A former guardian sends an opening with an end that no log has. If its lineage could be that of another log, readers take no later opening.
 The validators sign on, but upgraded members sign no exit, and only fellows or a vouch clear a restart.
 
-**Why it is not fixed.** A reader that passed over such a record could take a second opening, which is [S170](S170.md). A lineage that had to hold the reader's own links would close the second case. That was not searched.
+**Cause.** A reader minded each lineage that had its own guardian anywhere, and after a takeover it minded all.
 
-**Tests.** Marked as expected to fail: `TestAFormerGuardianAloneCannotBarTheMigration` (`internal/keys/poollog`), for the second case.
+**Fix.** Another log can part from the reader's only at its end, or at a takeover. So the reader minds an opening only if the guardian at such a place has signed it, or has signed a link that the reader lacks, or if it has a new takeover with endorsements.
+[The model](../../model/chainlog/lineage.go) holds in 1,745 states, and its control `mindsSharedLinks` has the old fault.
+
+**What is left, and why.** The signer of a takeover may have gone on with the dropped branch, with witnesses that the reader never knew. It can make those up alone, so the same record is false in one world and true in another.
+`TestSomeFalseOpeningsAreTrueOnesOfALogThatTheReaderCannotRuleOut` builds that record. A reader that passes over it can take a second opening, which is [S170](S170.md): the control `trustsOwnBranch`.
+
+**Cost.** None. A reader on v0.3.0 stays barred until it upgrades.
+
+**Tests.** `TestAFormerGuardianAloneCannotBarTheMigration` and `TestAnotherGuardiansTakeoverHelpsNoFormerOneToBarTheMigration`. Marked as expected to fail: `TestAFormerGuardianThatHasSignedATakeoverCannotBarTheMigration`.

@@ -8,6 +8,13 @@
 
 **Cause.** A lineage shows the mandate that names a guardian, and not its confirmation.
 
-**Fix.** Not tried. It needs what [M162](M162.md) needs.
+**Fix.** None is safe. The named guardian can make up a confirmation, four operators and their signed end, all alone. If the log has truly gone on so, the same record is its true opening, and a reader that was restored to before the confirmation has the same copy.
+`TestSomeFalseOpeningsAreTrueOnesOfALogThatTheReaderCannotRuleOut` builds that record, and opens a lane with it.
 
-**Test.** `TestAGuardianThatNeverTookOverCannotBarTheMigration`.
+| Option | Verdict |
+|---|---|
+| A lineage carries each confirmation, with the witnesses' votes | The openings that v0.3.0 has written lack it. A reader that passes over those can take a second opening, which is [S170](S170.md) |
+| The reader's own witnesses must have signed the end | A true log can have changed its witnesses too, with the same result |
+| The reader goes by a cancellation | That has no entry, and may have come too late |
+
+**Test.** Marked as expected to fail: `TestAGuardianThatNeverTookOverCannotBarTheMigration`.

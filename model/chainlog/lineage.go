@@ -8,7 +8,7 @@ const (
 	oneOpening = "one_opening"
 	// seesOpening: once any reader takes an opening, no reader goes on as if the pool had not migrated.
 	seesOpening = "sees_opening"
-	// passesStrangers: no stranger stops a reader. Nor does a former guardian, if the reader's log has no takeover.
+	// passesStrangers: no stranger stops a reader. Nor does a former guardian, unless it has signed a takeover.
 	passesStrangers = "passes_strangers"
 
 	opensPastAThief = "goal: the lane opens after a former guardian's record"
@@ -17,12 +17,13 @@ const (
 // lineages is one lane, with a reader for each entry of a forked old log. Every guardian that the pool ever had writes
 // any opening, in any order, and restored witnesses sign any entry as the end. The zero value of each switch is the rule.
 type lineages struct {
-	ownGuardianOnly bool // a reader minds only the openings of its own guardian
-	anyLineage      bool // an opening counts although it leaves its lineage out
-	skipsTakeovers  bool // a reader does not mind an endorsed takeover in a lineage
-	trustsOwnBranch bool // a reader whose log has a takeover does not mind the branch that this has dropped
-	skipsEarlierEnd bool // a reader does not mind a signed end that its log has gone past
-	mindsFormer     bool // a reader minds each opening of a former guardian
+	ownGuardianOnly  bool // a reader minds only the openings of its own guardian
+	anyLineage       bool // an opening counts although it leaves its lineage out
+	skipsTakeovers   bool // a reader does not mind an endorsed takeover in a lineage
+	trustsOwnBranch  bool // a reader whose log has a takeover does not mind the branch that this has dropped
+	skipsEarlierEnd  bool // a reader does not mind a signed end that its log has gone past
+	mindsFormer      bool // a reader minds each opening of a former guardian
+	mindsSharedLinks bool // a reader minds what its guardian has signed, although its own log has that too
 }
 
 // branchEntry is an entry of the old log, with the guardian after it.
@@ -43,7 +44,9 @@ var forkedLog = [...]branchEntry{
 	{2, 2, false},
 	{1, 0, true}, // drops both changes of guardian
 	{4, 3, false},
-	{2, 1, true}, // goes back to the first branch
+	{2, 1, true},  // goes back to the first branch
+	{3, 0, false}, // goes back to the first guardian
+	{5, 2, false}, // replaces a guardian that came after a takeover
 }
 
 // logHas reports whether the log that ends in an entry has one that matches.
@@ -51,8 +54,8 @@ func logHas(end int, matches func(at int) bool) bool {
 	return end != noEntry && (matches(end) || logHas(forkedLog[end].parent, matches))
 }
 
-func hasTakeover(end int) bool {
-	return logHas(end, func(at int) bool { return forkedLog[at].takeover })
+func hasTakenOver(end, guardian int) bool {
+	return logHas(end, func(at int) bool { return forkedLog[at].takeover && forkedLog[at].guardian == guardian })
 }
 
 // laneOpening names an end that the witnesses have signed, or noEntry for one that is made up.
@@ -91,7 +94,8 @@ func (m lineages) read(s *lineageState, o laneOpening) {
 			s.opened[reader] = true
 		case m.minds(reader, o):
 			s.stopped[reader] = true
-			isForged := byFormer && o.end == noEntry && !hasTakeover(reader) && !hasTakeover(o.lineageTo)
+			isOurs := logHas(reader, func(at int) bool { return at == o.lineageTo }) && !hasTakenOver(reader, o.signer)
+			isForged := byFormer && o.end == noEntry && isOurs
 			s.stoppedInVain = s.stoppedInVain || o.signer == aStranger || isForged
 		case byFormer:
 			s.passedThief[reader] = true
@@ -108,8 +112,17 @@ func (m lineages) minds(reader int, o laneOpening) bool {
 	case o.signer != forkedLog[o.lineageTo].guardian, m.ownGuardianOnly && o.signer != own:
 		return false
 	}
-	return m.mindsFormer || logHas(o.lineageTo, func(at int) bool { return forkedLog[at].guardian == own }) ||
-		hasTakeover(o.lineageTo) && !m.skipsTakeovers || hasTakeover(reader) && !m.trustsOwnBranch
+	mayHaveGoneOn := func(guardian int) bool {
+		return guardian == own || hasTakenOver(reader, guardian) && !m.trustsOwnBranch
+	}
+	return m.mindsFormer || mayHaveGoneOn(o.signer) || logHas(o.lineageTo, func(at int) bool {
+		entry := forkedLog[at]
+		if entry.parent == noEntry || logHas(reader, func(ours int) bool { return ours == at }) && !m.mindsSharedLinks {
+			return false
+		}
+		signer := forkedLog[entry.parent].guardian
+		return (entry.takeover || entry.guardian != signer) && mayHaveGoneOn(signer) || entry.takeover && !m.skipsTakeovers
+	})
 }
 
 func (lineages) broken(s lineageState) []string {

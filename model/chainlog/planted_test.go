@@ -161,12 +161,13 @@ var planted = map[string]string{
 	"forgetsRefusal":  "lease-forgets-a-refusal",
 	"trustsYoungLane": "lease-is-not-awaited",
 
-	"ownGuardianOnly": "lineage-unread",
-	"anyLineage":      "lineage-left-out",
-	"skipsTakeovers":  "lineage-skips-takeovers",
-	"trustsOwnBranch": "lineage-trusts-own-branch",
-	"skipsEarlierEnd": "lineage-skips-an-earlier-end",
-	"mindsFormer":     "lineage-minds-a-former-guardian",
+	"ownGuardianOnly":  "lineage-unread",
+	"anyLineage":       "lineage-left-out",
+	"skipsTakeovers":   "lineage-skips-takeovers",
+	"trustsOwnBranch":  "lineage-trusts-own-branch",
+	"skipsEarlierEnd":  "lineage-skips-an-earlier-end",
+	"mindsFormer":      "lineage-minds-a-former-guardian",
+	"mindsSharedLinks": "lineage-minds-shared-links",
 }
 
 // settings are the switches that weaken no rule.

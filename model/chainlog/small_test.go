@@ -179,12 +179,13 @@ func TestLeases(t *testing.T) {
 
 func TestLineages(t *testing.T) {
 	expectAll(t, opensPastAThief, map[lineages]string{
-		{ownGuardianOnly: true}: seesOpening,
-		{anyLineage: true}:      seesOpening,
-		{skipsTakeovers: true}:  seesOpening,
-		{trustsOwnBranch: true}: seesOpening,
-		{skipsEarlierEnd: true}: seesOpening,
-		{mindsFormer: true}:     passesStrangers,
+		{ownGuardianOnly: true}:  seesOpening,
+		{anyLineage: true}:       seesOpening,
+		{skipsTakeovers: true}:   seesOpening,
+		{trustsOwnBranch: true}:  seesOpening,
+		{skipsEarlierEnd: true}:  seesOpening,
+		{mindsFormer: true}:      passesStrangers,
+		{mindsSharedLinks: true}: passesStrangers,
 	})
 }
 

@@ -92,6 +92,7 @@ type Copy struct {
 
 	signersAfter map[manifest.Digest]signers // each entry, and the definition
 	links        []manifest.Digest           // the entries of its lineage
+	takenOverBy  []manifest.Guardian         // at each takeover
 }
 
 // signers are those who can end the log at an entry.
@@ -123,6 +124,9 @@ func Verify(definition manifest.PoolDefinition, entries []Decided) (Copy, error)
 			return Copy{}, err
 		}
 		c.signersAfter[c.Entry] = c.signers()
+		if entries[i].Takeover() != nil {
+			c.takenOverBy = append(c.takenOverBy, c.Guardian)
+		}
 	}
 	for _, link := range linksOf(entries) {
 		c.links = append(c.links, link.Digest())

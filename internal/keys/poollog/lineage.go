@@ -16,8 +16,8 @@ var errLineage = errors.New("the opening does not show the old log's changes of 
 
 // Lineage returns that of a verified log, for an opening after its last entry.
 func Lineage(entries []Decided) (lineage [][]byte) {
-	for _, link := range linksOf(entries) {
-		lineage = append(lineage, DecidedFormat.Encode(link))
+	for _, entry := range linksOf(entries) {
+		lineage = append(lineage, DecidedFormat.Encode(entry))
 	}
 	return lineage
 }
@@ -38,48 +38,43 @@ func linksOf(entries []Decided) (links []*Decided) {
 	return links
 }
 
-// descent is what a lineage shows to a copy.
-type descent struct {
-	links    []manifest.Digest
-	guardian manifest.Guardian // the last
-	hasOurs  bool              // the copy's guardian is one of its guardians
-	// How many takeovers it has, and how many of those the copy's operators have endorsed.
-	takeovers, endorsed int
+// link is what one entry of a lineage shows to a copy.
+type link struct {
+	digest manifest.Digest
+	signer manifest.Guardian
+	// A takeover is endorsed if the copy knows its witnesses, and it has their votes.
+	isTakeover, isEndorsed bool
 }
 
-// trace fails unless the guardian before each link has signed it, from the definition's on.
-func (c Copy) trace(lineage [][]byte) (d descent, valid bool) {
-	reach := func(guardian manifest.Guardian) {
-		d.guardian = guardian
-		d.hasOurs = d.hasOurs || guardian.Threshold == c.Guardian.Threshold && slices.Equal(guardian.Keys, c.Guardian.Keys)
-	}
-	reach(c.Definition.Guardian)
+// trace also returns the last guardian. It fails unless the guardian before each link has signed it, from the definition's on.
+func (c Copy) trace(lineage [][]byte) (links []link, last manifest.Guardian, valid bool) {
+	last = c.Definition.Guardian
 	for _, encoded := range lineage {
-		link, err := DecidedFormat.Decode(encoded)
-		if err != nil || link.Mandate == nil || link.Mandate.Verify(c.Pool, d.guardian) != nil {
-			return descent{}, false
+		entry, err := DecidedFormat.Decode(encoded)
+		if err != nil || entry.Mandate == nil || entry.Mandate.Verify(c.Pool, last) != nil {
+			return nil, manifest.Guardian{}, false
 		}
-		d.links = append(d.links, link.Digest())
-		switch order := link.Mandate.Order; {
+		l := link{digest: entry.Digest(), signer: last}
+		switch order := entry.Mandate.Order; {
 		case order.Guardian != nil:
-			reach(*order.Guardian)
+			last = *order.Guardian
 		case order.Takeover != nil:
-			d.takeovers++
 			witnesses, err := c.Operators.Committee(order.Takeover.Witnesses)
-			if err == nil && link.Quorum.Check(witnesses, Endorse, link.Digest()) == nil {
-				d.endorsed++
-			}
+			l.isTakeover, l.isEndorsed = true, err == nil && entry.Quorum.Check(witnesses, Endorse, l.digest) == nil
 		default:
-			return descent{}, false
+			return nil, manifest.Guardian{}, false
 		}
+		links = append(links, l)
 	}
-	return d, true
+	return links, last, true
 }
 
 // HasLineage reports whether a lineage is the copy's own, with every signature that another reader needs.
 func (c Copy) HasLineage(lineage [][]byte) bool {
-	d, valid := c.trace(lineage)
-	return valid && d.endorsed == d.takeovers && slices.Equal(d.links, c.links)
+	links, _, valid := c.trace(lineage)
+	return valid && slices.EqualFunc(links, c.links, func(l link, ours manifest.Digest) bool {
+		return l.digest == ours && l.isEndorsed == l.isTakeover
+	})
 }
 
 // Claimant implements [poolstate.OldLog].
@@ -87,8 +82,22 @@ func (c Copy) Claimant(order *mandate.OpenLane) (_ manifest.Guardian, exists boo
 	if then, known := c.signersAfter[order.End]; known {
 		return then.guardian, then.checkEnd(order) == nil
 	}
-	// A log with an end that we lack goes on from ours, or a takeover in one of the two has parted them. If ours has
-	// none, the other's first follows an entry of ours, so we know the operators that have endorsed it.
-	d, valid := c.trace(order.Lineage)
-	return d.guardian, valid && (d.hasOurs || d.endorsed > 0 || c.Takeover != 0)
+	// A log with an end that we lack goes on from ours, or from an entry that one of our takeovers has kept. The guardian
+	// there has then signed its next link, or else the opening. Or its own takeover follows an entry of ours, so that we
+	// know the operators that have endorsed it.
+	links, last, valid := c.trace(order.Lineage)
+	shared := 0
+	for shared < min(len(links), len(c.links)) && links[shared].digest == c.links[shared] {
+		shared++
+	}
+	parts := func(l link) bool { return c.mayHaveGoneOn(l.signer) || l.isEndorsed }
+	return last, valid && (c.mayHaveGoneOn(last) || slices.ContainsFunc(links[shared:], parts))
+}
+
+// mayHaveGoneOn reports whether a guardian is ours, or was in force where one of our takeovers has left a branch.
+func (c Copy) mayHaveGoneOn(guardian manifest.Guardian) bool {
+	is := func(g manifest.Guardian) bool {
+		return g.Threshold == guardian.Threshold && slices.Equal(g.Keys, guardian.Keys)
+	}
+	return is(c.Guardian) || slices.ContainsFunc(c.takenOverBy, is)
 }
