@@ -2,7 +2,7 @@
 //
 // It has what ../chainlog leaves out of the start check: vouches, adopted plans, proven starts, a share that comes after
 // the start, and a vault and a slashing store that are restored apart.
-// It takes each view to be true, which ../chainlog shows.
+// A view is true unless its node answers from an old state. ../chainlog has the nodes that lie.
 package startcheck
 
 import (
@@ -28,11 +28,16 @@ func TestNoGenerationSignsBesideALaterOne(t *testing.T) {
 		"proofMovesPlans":    {proofMovesPlans: true},
 		"poolVouchClears":    {poolVouchClears: true},
 		"vouchForStoreAlone": {vouchForStoreAlone: true},
+		"passOutlastsLimit":  {passOutlastsLimit: true},
+		"passByAnyPlan":      {passByAnyPlan: true},
+		"stale nodes":        {staleNodes: true},
+		"believesOldState":   {staleNodes: true, believesOldState: true},
+		"believesRefusal":    {staleNodes: true, believesRefusal: true},
 	} {
 		for f := 1; f <= 2; f++ {
 			t.Run(fmt.Sprintf("%s, f=%d", name, f), func(t *testing.T) {
 				t.Parallel()
-				r, isControl := weakened, weakened != rules{}
+				r, isControl := weakened, weakened != rules{staleNodes: weakened.staleNodes}
 				r.f = f
 				var signing [generations]int
 				for seed := range uint64(walks) {

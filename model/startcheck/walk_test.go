@@ -28,6 +28,13 @@ type rules struct {
 	proofMovesView     bool // a proven start has the view of the start that it counts as
 	proofMovesPlans    bool // after a proven start, the others' plans for the start epoch clear
 	limitWaivesAll     bool // a member with a stored limit signs any later watermark, also once its epoch has begun
+
+	passOutlastsLimit bool // a proven start keeps its pass by a plan from before a limit that it has promised
+	passByAnyPlan     bool // or by one from before the last start that was not proven
+
+	staleNodes       bool // no weakening: nodes may answer from an old state
+	believesOldState bool // a node's state is not checked
+	believesRefusal  bool // a node that refuses each check of its state is believed
 }
 
 // vault and store are restored apart. An epoch of zero stands for none.
@@ -48,6 +55,8 @@ type holder struct {
 	// The keeper's stamp: the store that matches it, and its doubt epoch. It says nothing of the vault.
 	stamped store
 	doubt   uint8
+	// promised is the highest watermark that a worker of this keeper has signed.
+	promised uint8
 	// countsAs is the start epoch, or an earlier one if the start is proven.
 	countsAs uint8
 
@@ -65,6 +74,7 @@ type walk struct {
 	absent    [generations]int
 	epoch     uint8
 	log       switches
+	oldLogs   []switches
 	handed    [generations][lastEpoch + 1]set
 	signers   [generations]set // in this epoch
 	signedIn  [generations]uint8
@@ -200,6 +210,7 @@ func (w *walk) step() {
 		w.nextEpoch()
 	case draw < 8:
 		if w.log[g+1] == 0 && (g == 0 || w.log[g] != 0) {
+			w.oldLogs = append(w.oldLogs, w.log)
 			w.log[g+1] = max(w.log[g], w.epoch+1+uint8(w.IntN(2)))
 			w.tell("the switch to generation %d is final, with the first epoch %d", g+1, w.log[g+1])
 		}
@@ -252,9 +263,11 @@ func (w *walk) restart(i uint8) {
 	}
 	h.up, h.start, h.view, h.sure, h.adopted = true, w.epoch, nil, [generations]bool{}, [generations]bool{}
 	if h.store != h.stamped || w.IntN(4) == 0 { // the keeper may have ended too
-		h.stamped, h.doubt = h.store, w.epoch
+		h.stamped, h.doubt, h.promised = h.store, w.epoch, 0
 	} else if w.proofClears {
 		h.sure = [generations]bool(slices.Repeat([]bool{true}, generations))
+	} else {
+		h.sure[h.generation] = (h.epoch > h.doubt || w.passByAnyPlan && h.epoch != 0) && (h.epoch >= h.promised || w.passOutlastsLimit)
 	}
 	h.countsAs = max(h.doubt, h.epoch)
 	w.tell("%c starts as in epoch %d, with vault %+v and store %+v", 'A'+i, h.countsAs, h.vault, h.store)
@@ -263,17 +276,35 @@ func (w *walk) restart(i uint8) {
 // takeView gives a member each switch whose first epoch is at most the one after its start.
 func (w *walk) takeView(i uint8) {
 	h := &w.holders[i]
+	log, believed := w.askNode()
+	if !believed {
+		return
+	}
 	h.view = &switches{}
 	start := h.start
 	if w.proofMovesView {
 		start = h.countsAs
 	}
-	for g, first := range w.log {
+	for g, first := range log {
 		if first <= start+1 {
 			h.view[g] = first
 		}
 	}
 	w.tell("%c has the view %v", 'A'+i, *h.view)
+}
+
+// askNode returns the log as a node's state has it. A node that answers a check of its state shows whether that is old.
+func (w *walk) askNode() (log switches, believed bool) {
+	if !w.staleNodes {
+		return w.log, true
+	}
+	if log = w.log; len(w.oldLogs) > 0 && w.IntN(2) == 0 {
+		log = w.oldLogs[w.IntN(len(w.oldLogs))]
+	}
+	if refusesChecks := w.IntN(4) == 0; refusesChecks {
+		return log, w.believesRefusal
+	}
+	return log, log == w.log || w.believesOldState
 }
 
 // getShare gives a member a share that it lacks, by any certificate.
@@ -318,6 +349,7 @@ func (w *walk) handOver(i uint8, g int, watermark uint8) {
 		return
 	}
 	w.handed[g+1][watermark] |= one(i)
+	h.promised = max(h.promised, watermark)
 	if h.limit[g] == 0 {
 		h.limit[g] = watermark
 	}

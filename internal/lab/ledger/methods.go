@@ -145,8 +145,22 @@ func call(r *request) (any, error) {
 	if message.To == (duty.Address{}) && string(message.Data) == execution.NumberCode {
 		return data(binary.BigEndian.AppendUint64(make([]byte, 24), b.number)), nil
 	}
+	if message.To == execution.BlockHashes {
+		return r.blockHash(b, message.Data)
+	}
 	o := b.state.run(r.ledger.environment(b), message.Call())
 	return data(o.answer), o.failure
+}
+
+// blockHash runs the contract of EIP-2935 at a block.
+func (r *request) blockHash(at *block, argument data) (data, error) {
+	const window = 8191
+	if len(argument) == 32 {
+		if number := binary.BigEndian.Uint64(argument[24:]); number < at.number && at.number-number <= window {
+			return r.view.at(number).hash[:], nil
+		}
+	}
+	return nil, errors.New("execution reverted")
 }
 
 func estimateGas(r *request) (any, error) {
