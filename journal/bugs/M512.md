@@ -1,6 +1,6 @@
-# M512: a worker's crash stops a committee on a chain that gives no view
+# M512: a worker's crash stopped a committee on a chain that gives no view
 
-**Status.** Open.
+**Status.** Fixed.
 
 Case: restart-at-epoch-edge-stops-chain, restart-on-sparse-chain-stops
 
@@ -8,10 +8,10 @@ Case: restart-at-epoch-edge-stops-chain, restart-on-sparse-chain-stops
 
 **How it showed.** Beside a dead member, one crash ended all duties: at an epoch's edge if the pool proposes every block, or with no finality and most slots empty.
 
-**The cause.** Every start forgets the start check, even a proven one. A new view needs finality or a busy head.
+**The cause.** Every start forgot the start check, even a proven one. A new view needs finality or a busy head.
 
-**The fix.** Not tried in the program. The lead is that a proven start keeps its pass, if the keeper's stamp also covers the vault's signing limits, and the generation has its own plan from after the doubt epoch.
+**The fix.** A start that the keeper proves [keeps its pass](../decisions/kept-pass.md).
 
-**The cost.** None yet.
+**The cost.** Two more words on the keeper's page. No pass is kept over the first restart after v0.3.0, or in the epoch of a reboot, or of a handover of any key.
 
-**Tests.** `TestAProvenStartKeepsItsPass`.
+**Tests.** `TestAProvenStartKeepsItsPass`, `TestCrashedWorkersNeedNoViewToSignOn`, `TestAProvenStartKeepsNoPassForAVaultFromBeforeTheHandover`, `TestTheKeeperRemembersWhatAnOldVaultForgets`, and four mutants whose names begin with `pass-`.

@@ -1,6 +1,6 @@
-# M547: a key that becomes active during the upgrade signs nothing until the migration
+# M547: a key that became active during the upgrade signed nothing until the migration
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed.
 
 Case: queued-key-waits-for-migration
 
@@ -8,10 +8,10 @@ Case: queued-key-waits-for-migration
 
 **How it showed.** Five operators upgraded one at a time. A key then became active whose committee differed from the others' by one member. It landed nothing until `pool migrate`. v0.3.0 did not have this.
 
-**Cause.** The fix of [S503](S503.md) passes a key that was never active only if the same members have planned lately for another key.
+**Cause.** The fix of [S503](S503.md) passed a key that was never active only if the same members had planned lately for another key.
 
-**Fix.** None. The tester proposed a recent plan of any key of the pool. We did not build that, since by reading it can slash: a restored image gets such a plan from a healthy committee's 2f + 1 plans, and has it at its next start. A safe rule needs evidence in the store that the disk has never rested since it got the share.
+**Fix.** A recent plan of any key now counts. That alone could slash, since a restored image soon adopts a healthy committee's plans: the model's control `restIsForgotten`. So a start that finds no recent plan marks each key that has none, in the store, and views never pass a marked key. This also ends the part of [S515](S515.md) in which such an image passed at its second start.
 
-**Cost.** None.
+**Cost.** The mark is an adopted plan of no generation, so the store's format is unchanged. A member that was once away for over two epochs needs 2f + 1 plans for the keys that were then queued. A restore under an earlier release, or of the vault alone, leaves no mark, and is now hidden by any key's plan.
 
-**Test.** Marked as expected to fail: `TestAQueuedKeyWithACommitteeOfItsOwnPassesOnADiskThatNeverRested`.
+**Test.** `TestAQueuedKeyWithACommitteeOfItsOwnPassesOnADiskThatNeverRested`, `TestLaterPlansOfOtherKeysPassNoQueuedKeyOnADiskThatHasRested`, and the mutant `rest-is-forgotten`.

@@ -1,6 +1,6 @@
-# W511: restored members sign sync messages and fee preferences for a key that has left
+# W511: restored members signed sync messages and fee preferences for a key that had left
 
-**Status.** Open.
+**Status.** Fixed.
 
 Case: stopped-key-signs-after-restore
 
@@ -8,10 +8,10 @@ Case: stopped-key-signs-after-restore
 
 **How it showed.** Three members that were restored from before `pool stop` landed 24 sync messages and 72 preferences. Nothing slashable was signed.
 
-**The cause.** `Guard.allows` asks for a plan or the start check only for attestations and blocks.
+**The cause.** `Guard.allows` asked for a plan or the start check only for attestations and blocks.
 
-**The fix.** Not tried. The lead is to apply `mayPropose` to every message.
+**The fix.** It asks that for every message.
 
-**The cost.** None yet.
+**The cost.** A member with neither a plan nor a pass now misses its other duties too.
 
-**Tests.** `TestARestoredMemberSignsNoSyncMessageBeforeItsStartCheck`.
+**Tests.** `TestARestoredMemberSignsNoSyncMessageBeforeItsStartCheck`, and the mutant `uncleared-member-signs-sync-messages`.

@@ -19,9 +19,9 @@ Only the last was built. The others were judged by argument.
 
 ## The choice
 
-[Safety](../../docs/safety.md#before-a-pools-migration) has the rules. `model/startcheck` walks them 100,000 times each for f = 1 and 2, and each of seven weakenings fails.
+[Safety](../../docs/safety.md#before-a-pools-migration) has the rules. `model/startcheck` walks them 100,000 times each for f = 1 and 2, and each weakening fails.
 
-A key in the activation queue has no plan. To exempt every such key would pass each disk from before an activation. So it goes by the plans that its committee had at the start. A committee with no active key waits for the migration.
+A key in the activation queue has no plan. To exempt every such key would pass each disk from before an activation. So it goes by the plans of other keys, and a start that finds none leaves a lasting mark ([M547](../bugs/M547.md)).
 
 ## Wrong guesses
 

@@ -20,9 +20,23 @@ type oldPoolRules struct {
 	openingTrustsOld bool // such a view counts in full once the member has seen the opening
 	passNeverLapses  bool // a key with no recent vote needs no recent reading
 	unservedIsOpen   bool // a pool that the member no longer serves counts as migrated
+	vouchNeverLapses bool // a vouch stands for a reading in every later epoch
+	viewDropsHalt    bool // a view of the final records, which lack the opening, takes a halt back
+	anyWatermark     bool // views pass a generation with no plan, whenever it took office
+	anyQueuedKey     bool // views pass a key that was never active, on any disk
+	restIsForgotten  bool // they pass it on a disk that has planned for other keys since it lay idle
+	passOutlastsHalt bool // a proven start keeps its pass by a plan from before a halt that it has read
 
 	// youngImages lifts an assumption: that no image from before a hidden move runs within idleEpochs of its last plan.
 	youngImages bool
+}
+
+// oldPoolSetting adds to what can happen.
+type oldPoolSetting struct {
+	failedSaves bool // a halt may not reach the vault
+	newSeats    bool // the members have just taken office, and have no plan yet
+	queued      bool // the key is not active yet, and the members plan for other keys
+	keepers     bool // a start may be proven, with any vault
 }
 
 const idleEpochs = 2
@@ -30,6 +44,8 @@ const idleEpochs = 2
 type oldDisk struct {
 	limited, halted, unserved bool
 	planned, voted            int
+	tookOffice, plannedOthers int
+	rested                    bool // a start has found no recent plan of any key
 }
 
 type oldMember struct {
@@ -39,18 +55,21 @@ type oldMember struct {
 	sawHalt  bool // since its disk was last restored
 
 	up, cut                   bool
-	start, readIn             int
-	knowsOpening              bool
+	start, readIn, vouchedIn  int
+	revoked                   int // in the keeper's stamp: only a plan for a later epoch keeps a pass
+	knowsOpening, knowsHalt   bool
 	hasView, viewOpened, ends bool
 	passed                    bool // by plans or by a vouch
 }
 
 type oldPool struct {
 	oldPoolRules
+	oldPoolSetting
 	*rand.Rand
-	f       int
-	members []oldMember // the honest ones
-	epoch   int
+	f          int
+	members    []oldMember // the honest ones
+	epoch      int
+	activeFrom int
 
 	moved, opened, halted bool
 	signedIn              int  // or the epoch of the halt, if that is later
@@ -59,10 +78,16 @@ type oldPool struct {
 	story                 []string
 }
 
-func (r oldPoolRules) walk(f int, seed uint64) *oldPool {
+func (r oldPoolRules) walk(setting oldPoolSetting, f int, seed uint64) *oldPool {
 	const first, last = 5, 16
 	p := &oldPool{oldPoolRules: r, Rand: rand.New(rand.NewPCG(seed, 1)), f: f, epoch: first, signedIn: first}
 	disk := oldDisk{planned: first, voted: first}
+	switch p.oldPoolSetting = setting; {
+	case p.newSeats:
+		disk = oldDisk{tookOffice: first}
+	case p.queued:
+		disk, p.activeFrom = oldDisk{plannedOthers: first}, first+p.IntN(last-first)
+	}
 	for range 2*f + 1 {
 		p.members = append(p.members, oldMember{oldDisk: disk, images: []oldDisk{disk}, up: true, passed: true, readIn: first})
 	}
@@ -77,7 +102,7 @@ var oldPoolActs = []struct {
 	do   func(*oldPool, *oldMember)
 }{
 	{"some stop", func(_ *oldPool, m *oldMember) { m.up = false }},
-	{"some restart", (*oldPool).restart},
+	{"some restart", (*oldPool).restartWorker},
 	{"some are restored", (*oldPool).restore},
 	{"some are cut off", func(_ *oldPool, m *oldMember) { m.cut = true }},
 	{"some are linked again", func(_ *oldPool, m *oldMember) { m.cut = false }},
@@ -100,7 +125,7 @@ func (p *oldPool) step() {
 	case draw == len(oldPoolActs) && !p.moved && !p.halted:
 		p.moved, p.story = true, append(p.story, "the key moves")
 		for i := range p.f + 1 {
-			p.members[i].limited = true
+			p.members[i].limited, p.members[i].revoked = true, p.epoch
 		}
 	case draw == len(oldPoolActs)+1 && !p.opened:
 		p.opened, p.halted, p.signedIn = true, p.IntN(2) == 0, p.epoch
@@ -112,11 +137,27 @@ func (p *oldPool) step() {
 }
 
 func (p *oldPool) restart(m *oldMember) {
-	*m = oldMember{oldDisk: m.oldDisk, images: m.images, restored: m.restored, sawHalt: m.sawHalt, up: true, start: p.epoch}
+	sawHalt := m.sawHalt && (m.halted || !p.failedSaves)
+	*m = oldMember{oldDisk: m.oldDisk, images: m.images, restored: m.restored, sawHalt: sawHalt, up: true, start: p.epoch, revoked: p.epoch}
+	m.rested = m.rested && !p.restIsForgotten || m.plannedOthers+idleEpochs < p.epoch
+}
+
+// restartWorker may spare the keeper, whose stamp does not show an old vault.
+func (p *oldPool) restartWorker(m *oldMember) {
+	isProven, revoked := p.keepers && m.up && p.IntN(2) == 0, m.revoked
+	if p.restart(m); !isProven {
+		return
+	}
+	m.revoked, m.passed = revoked, m.planned > revoked
+	if vault := m.images[p.IntN(len(m.images))]; p.opened {
+		m.limited, m.halted, m.restored = vault.limited, vault.halted, true
+		m.sawHalt = m.sawHalt && (m.halted || m.passed)
+	}
 }
 
 func (p *oldPool) restore(m *oldMember) {
-	if image := m.images[p.IntN(len(m.images))]; image.planned+idleEpochs < p.epoch || p.opened || p.youngImages {
+	image := m.images[p.IntN(len(m.images))]
+	if max(image.planned, image.plannedOthers, image.tookOffice)+idleEpochs < p.epoch || p.opened || p.youngImages {
 		m.oldDisk, m.restored, m.sawHalt = image, true, false
 		p.restart(m)
 	}
@@ -126,8 +167,11 @@ func (m *oldMember) canRead() bool { return m.up && !m.cut && !m.unserved }
 
 func (p *oldPool) read(m *oldMember) {
 	if m.canRead() {
-		m.readIn, m.knowsOpening, m.sawHalt = p.epoch, p.opened, p.halted
-		m.halted = p.halted && !p.haltInMemory
+		m.readIn, m.knowsOpening, m.knowsHalt, m.sawHalt = p.epoch, p.opened, p.halted, p.halted
+		m.halted = m.halted || p.halted && !p.haltInMemory && (!p.failedSaves || p.IntN(4) == 0)
+		if p.halted && !p.passOutlastsHalt {
+			m.revoked = max(m.revoked, m.planned)
+		}
 	}
 }
 
@@ -135,6 +179,7 @@ func (p *oldPool) read(m *oldMember) {
 func (p *oldPool) takeView(m *oldMember) {
 	if p.read(m); m.canRead() {
 		m.hasView, m.viewOpened, m.ends = true, p.opened, p.opened && p.moved
+		m.knowsHalt = m.knowsHalt && !p.viewDropsHalt
 	}
 }
 
@@ -143,19 +188,29 @@ func (p *oldPool) vouch(m *oldMember) {
 	isTrue := !m.restored
 	isChecked := p.opened && !m.ends && (m.viewOpened || p.vouchWithoutView && !m.hasView)
 	hasRead := m.knowsOpening || m.readIn+1 >= p.epoch || p.vouchUnread
-	m.passed = m.passed || (isTrue || isChecked) && hasRead
+	if (isTrue || isChecked) && hasRead {
+		m.passed, m.vouchedIn = true, p.epoch
+	}
 }
 
 func (p *oldPool) mayPlan(m *oldMember) bool {
-	if !m.up || m.cut || m.limited || m.halted || m.knowsOpening && p.halted {
+	if !m.up || m.cut || m.limited || m.halted || m.knowsHalt {
 		return false
 	}
 	isOpen := m.knowsOpening || m.unserved && p.unservedIsOpen
-	if !isOpen && m.voted+idleEpochs < p.epoch && m.readIn+1 < p.epoch && !p.passNeverLapses {
+	readLately := max(m.readIn, m.vouchedIn)+1 >= p.epoch || m.vouchedIn != 0 && p.vouchNeverLapses
+	if !isOpen && m.voted+idleEpochs < p.epoch && !readLately && !p.passNeverLapses {
 		return false
 	}
-	trusted := m.viewOpened || m.planned+idleEpochs >= m.start || p.viewPassesIdle || p.openingTrustsOld && m.knowsOpening
+	trusted := m.viewOpened || p.showsUse(m) || p.viewPassesIdle || p.openingTrustsOld && m.knowsOpening
 	return m.passed || m.hasView && !m.ends && trusted
+}
+
+func (p *oldPool) showsUse(m *oldMember) bool {
+	if m.planned == 0 && (p.anyWatermark || p.queued && (!m.rested || p.anyQueuedKey)) {
+		return true
+	}
+	return max(m.planned, m.tookOffice)+idleEpochs >= m.start
 }
 
 func (p *oldPool) nextEpoch() {
@@ -163,7 +218,7 @@ func (p *oldPool) nextEpoch() {
 	p.story = append(p.story, "an epoch begins")
 	var planners []*oldMember
 	for i := range p.members {
-		if m := &p.members[i]; p.mayPlan(m) {
+		if m := &p.members[i]; p.mayPlan(m) && p.activeFrom <= p.epoch {
 			m.planned, planners = p.epoch, append(planners, m)
 		}
 	}
@@ -173,6 +228,9 @@ func (p *oldPool) nextEpoch() {
 	for i := range p.members {
 		m := &p.members[i]
 		m.passed = m.passed || len(planners) > p.f && !m.cut
+		if p.queued && m.up && !m.cut {
+			m.plannedOthers = p.epoch
+		}
 		m.images = append(m.images, m.oldDisk)
 	}
 }
@@ -195,23 +253,36 @@ func (p *oldPool) sign(signers []*oldMember) {
 }
 
 func TestNoMovedOrHaltedKeyOfAnOldPoolSignsAgain(t *testing.T) {
-	for name, r := range map[string]oldPoolRules{
+	for name, c := range map[string]struct {
+		rules   oldPoolRules
+		setting oldPoolSetting
+	}{
 		"the rules":        {},
-		"haltInMemory":     {haltInMemory: true},
-		"vouchUnread":      {vouchUnread: true},
-		"vouchWithoutView": {vouchWithoutView: true},
-		"viewPassesIdle":   {viewPassesIdle: true},
-		"openingTrustsOld": {openingTrustsOld: true},
-		"passNeverLapses":  {passNeverLapses: true},
-		"unservedIsOpen":   {unservedIsOpen: true},
-		"youngImages":      {youngImages: true},
+		"haltInMemory":     {rules: oldPoolRules{haltInMemory: true}},
+		"vouchUnread":      {rules: oldPoolRules{vouchUnread: true}},
+		"vouchWithoutView": {rules: oldPoolRules{vouchWithoutView: true}},
+		"viewPassesIdle":   {rules: oldPoolRules{viewPassesIdle: true}},
+		"openingTrustsOld": {rules: oldPoolRules{openingTrustsOld: true}},
+		"passNeverLapses":  {rules: oldPoolRules{passNeverLapses: true}},
+		"unservedIsOpen":   {rules: oldPoolRules{unservedIsOpen: true}},
+		"vouchNeverLapses": {rules: oldPoolRules{vouchNeverLapses: true}},
+		"youngImages":      {rules: oldPoolRules{youngImages: true}},
+		"failed saves":     {setting: oldPoolSetting{failedSaves: true}},
+		"viewDropsHalt":    {rules: oldPoolRules{viewDropsHalt: true}, setting: oldPoolSetting{failedSaves: true}},
+		"new seats":        {setting: oldPoolSetting{newSeats: true}},
+		"anyWatermark":     {rules: oldPoolRules{anyWatermark: true}, setting: oldPoolSetting{newSeats: true}},
+		"a queued key":     {setting: oldPoolSetting{queued: true}},
+		"anyQueuedKey":     {rules: oldPoolRules{anyQueuedKey: true}, setting: oldPoolSetting{queued: true}},
+		"restIsForgotten":  {rules: oldPoolRules{restIsForgotten: true}, setting: oldPoolSetting{queued: true}},
+		"proven starts":    {setting: oldPoolSetting{keepers: true}},
+		"passOutlastsHalt": {rules: oldPoolRules{passOutlastsHalt: true}, setting: oldPoolSetting{keepers: true}},
 	} {
 		for f := 1; f <= 2; f++ {
 			t.Run(fmt.Sprintf("%s, f=%d", name, f), func(t *testing.T) {
 				t.Parallel()
-				isControl, signToTheEnd := r != oldPoolRules{}, 0
+				isControl, signToTheEnd := c.rules != oldPoolRules{}, 0
 				for seed := range uint64(walks) {
-					p := r.walk(f, seed)
+					p := c.rules.walk(c.setting, f, seed)
 					if p.broken != "" {
 						if t.Logf("in walk %d, %s:\n%s", seed, p.broken, strings.Join(p.story, "\n")); !isControl {
 							t.Fail()

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"math"
+
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -11,6 +13,8 @@ import (
 type Proof struct {
 	Start, Signs uint64 // as Clock.Starts and Clock.Signs were when the stamps were asked for
 	Keeper, TPM  Match
+	// Revoked comes with the keeper's stamp. Only a plan for a later epoch shows a pass of the start check.
+	Revoked duty.Epoch
 }
 
 // Match says whether one place has a stamp of just the plans in the store.
@@ -18,6 +22,9 @@ type Match struct {
 	Matches bool
 	Doubt   duty.Epoch // no plan for a later epoch is missing from the store
 }
+
+// AllRevoked is Proof.Revoked for a stamp that says nothing of passes, such as one of v0.3.0.
+const AllRevoked duty.Epoch = math.MaxUint64
 
 // What has proven a start.
 const (
@@ -43,11 +50,30 @@ func (m *Machine) doubtEpoch(startEpoch duty.Epoch) (doubt duty.Epoch, provenBy 
 	if proof.TPM.Matches && proof.TPM.Doubt <= doubt {
 		doubt, provenBy = proof.TPM.Doubt, ByTPM
 	}
-	// A node's veto may come after the keeper's answer, and show that the keeper is part of a resumed snapshot.
-	if proof.Keeper.Matches && proof.Keeper.Doubt <= doubt && proof.Signs == m.Clock.Signs() {
+	if m.keeperMatches() && proof.Keeper.Doubt <= doubt {
 		doubt, provenBy = proof.Keeper.Doubt, ByKeeper
 	}
 	return doubt, provenBy
+}
+
+// keeperMatches heeds a node's veto that comes after the keeper's answer: the keeper is then part of a resumed snapshot.
+func (m *Machine) keeperMatches() bool {
+	proof := m.since.proof
+	return proof != nil && proof.Keeper.Matches && proof.Signs == m.Clock.Signs()
+}
+
+// keepPasses carries the passes of the start check over a start that the keeper proves, and revokes them at any other.
+func (m *Machine) keepPasses() {
+	s := &m.since
+	if !m.keeperMatches() {
+		m.Guard.RevokePasses(s.startEpoch)
+		return
+	}
+	revoked := s.proof.Revoked
+	if revoked == AllRevoked {
+		revoked = s.startEpoch
+	}
+	m.Guard.KeepPasses(max(s.proof.Keeper.Doubt, revoked))
 }
 
 // countsAsStartedIn returns the epoch in which this start counts as made, for one validator. No image has written a

@@ -24,8 +24,7 @@ type View struct {
 	slashing.View
 	// HeadOnly says that we have no view of the start yet, and know only what Head and Halted say.
 	HeadOnly bool
-	// OldRelease has the peers that run the release before the chain's log, and so can give no view. It is empty once our
-	// copy of the log shows that the pool's migration has ended.
+	// OldRelease has the peers that run the release before the chain's log, and so can give no view.
 	OldRelease map[cluster.OperatorID]bool
 }
 
@@ -46,7 +45,7 @@ func (m *Machine) HearView(view View) {
 }
 
 // clearByPlans passes a generation by the plans that other members have reported for one epoch after the start's.
-// That takes 2f+1 of them. During a migration, such a plan also stands for the view of a member on the old release.
+// That takes 2f+1 of them. Such a plan also stands for the view of a member on the old release.
 func (m *Machine) clearByPlans(v *cluster.Validator, p *poll) {
 	if m.since.epoch <= m.since.startEpoch || m.Guard.Cleared(v) {
 		return

@@ -228,3 +228,10 @@ func TestAVouchDoesNotCoverASwitchThatShowsLater(t *testing.T) {
 	o.do(o.Vouch)
 	o.allows(75, 6, nil)
 }
+
+func TestARestoredMemberSignsNoSyncMessageBeforeItsStartCheck(t *testing.T) {
+	o := restored(t, 53)
+	if o.Guard.Allows(o.validator(0), 55, duty.SyncMessage{}) == nil {
+		t.Error("with no plan and no start check, it may sign a sync message")
+	}
+}

@@ -34,6 +34,7 @@ func (g *Guard) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) erro
 		limit = limit.Min(earlier)
 	}
 	g.limits[v.GenerationID()] = limit
+	g.RevokePasses(max(limit.Target, 1) - 1)
 	return nil
 }
 

@@ -20,7 +20,7 @@ var (
 )
 
 // Guard decides what may be signed. A message must lie in an open slot, within its generation's bounds, and over the
-// store's low watermark. An attestation must also follow its validator's plan. A block needs a plan or a start check.
+// store's low watermark. An attestation must also follow its validator's plan. All else needs a plan or a start check.
 // The signer and the engine use the guard at once, and neither waits for the other's disk.
 type Guard struct {
 	store *Store
@@ -36,7 +36,7 @@ type Guard struct {
 	beyondDoubt   map[cluster.GenerationID]bool           // from Clear
 	unlessEnded   map[cluster.GenerationID]bool           // from ClearUnlessEnded
 	startEpoch    duty.Epoch
-	atWork        map[poolCommittee]bool  // from NoteStart
+	keptAfter     duty.Epoch              // from KeepPasses
 	vouchedIn     map[[32]byte]duty.Epoch // from NoteVouch, by pool
 
 	tenures   map[tenureID]*tenure
@@ -77,7 +77,7 @@ func (g *Guard) Close() {
 		halts[pool] = View{Halted: view.Halted}
 	}
 	g.views = halts
-	g.atWork, g.vouchedIn = map[poolCommittee]bool{}, map[[32]byte]duty.Epoch{}
+	g.keptAfter, g.vouchedIn = math.MaxUint64, map[[32]byte]duty.Epoch{}
 	g.unlessEnded = map[cluster.GenerationID]bool{}
 	g.beyondDoubt = map[cluster.GenerationID]bool{}
 }
@@ -115,7 +115,7 @@ func (g *Guard) allows(v *cluster.Validator, s duty.Slot, m duty.Message) error 
 	if vote, attests := m.(duty.Attestation); attests {
 		return g.followsPlan(v, vote)
 	}
-	if _, proposes := m.(duty.Header); proposes && !g.mayPropose(v, s) {
+	if !g.isStillOurs(v, s) {
 		return ErrAwaitingPlan
 	}
 	return nil

@@ -3,6 +3,8 @@ package slashing
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // PlanDigest stands for the last plan of our own for every key in a store. It covers no signature and no adopted plan.
@@ -15,6 +17,8 @@ type Stamper interface {
 	Stamp(digest PlanDigest, standsStill bool) error
 	// MayPlan reports whether Stamp can be expected to succeed. It must not wait.
 	MayPlan() bool
+	// Revoke says that no plan up to an epoch shows a pass of the start check to a later start. It must not wait.
+	Revoke(through duty.Epoch)
 }
 
 // stamping is a store's running digest. The store's memory lock guards it.

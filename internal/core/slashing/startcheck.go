@@ -15,6 +15,8 @@ import (
 type View struct {
 	// Ended has the generations that a switch in the view ends. An earlier image may have handed those over.
 	Ended map[cluster.GenerationID]bool
+	// EndsIn has the first epoch of each such switch that is on the lane.
+	EndsIn map[cluster.GenerationID]duty.Epoch
 	// Halted has the generations whose key others may hold, unknown to the log. Nothing passes those, not even a vouch.
 	Halted map[cluster.GenerationID]bool
 	// Agreed has the other operators that have given the same view since the start, by local id.
@@ -52,6 +54,7 @@ func (view View) Clears(v *cluster.Validator, also func(cluster.OperatorID) bool
 func (g *Guard) SetView(pool [32]byte, view View) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.revokeHalted(view.Halted)
 	if earlier := g.views[pool].Halted; len(earlier) > 0 {
 		halted := maps.Clone(earlier)
 		maps.Copy(halted, view.Halted)
@@ -74,7 +77,7 @@ func (g *Guard) ClearUnlessEnded(v *cluster.Validator) {
 	g.unlessEnded[v.GenerationID()] = true
 }
 
-// Cleared reports whether a generation may write plans, and sign a block with no plan.
+// Cleared reports whether a generation may write plans, and sign all but attestations with no plan.
 func (g *Guard) Cleared(v *cluster.Validator) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -91,7 +94,7 @@ func (g *Guard) cleared(v *cluster.Validator) bool {
 	if g.unlessEnded[v.GenerationID()] && !g.views[v.Pool].Ended[v.GenerationID()] {
 		return true
 	}
-	return g.beyondDoubt[v.GenerationID()] || g.views[v.Pool].Clears(v, nil) && g.trustsViews(v)
+	return g.beyondDoubt[v.GenerationID()] || g.views[v.Pool].Clears(v, nil) && g.trustsViews(v) || g.keepsPass(v)
 }
 
 func (g *Guard) halted(v *cluster.Validator) bool { return g.views[v.Pool].Halted[v.GenerationID()] }
@@ -101,8 +104,8 @@ func (g *Guard) wroteCleared(v *cluster.Validator) bool {
 	return g.store.find(v.PublicKey).plan.cleared
 }
 
-// mayPropose reports whether a generation is past the start check, or has found or adopted a plan for a slot's epoch.
-func (g *Guard) mayPropose(v *cluster.Validator, s duty.Slot) bool {
+// isStillOurs reports whether a generation is past the start check, or has found or adopted a plan for a slot's epoch.
+func (g *Guard) isStillOurs(v *cluster.Validator, s duty.Slot) bool {
 	_, planned := g.plan(v, g.chain.EpochOf(s))
 	return planned || g.cleared(v)
 }

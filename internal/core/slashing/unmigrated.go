@@ -1,6 +1,9 @@
 package slashing
 
 import (
+	"math"
+	"slices"
+
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -11,33 +14,32 @@ import (
 // idleEpochs is for how many epochs a plan or a vote shows that a key is still ours.
 const idleEpochs = 2
 
-// poolCommittee names the keys that the same members hold in one pool.
-type poolCommittee struct {
-	pool    [32]byte
-	members string
-}
+// restMark is an adopted plan of no generation. It stands for the plans that a key may have had while the disk lay idle.
+var restMark = storedPlan{generation: math.MaxUint32, written: true}
 
-func committeeOf(v *cluster.Validator) poolCommittee {
-	members := make([]byte, 0, 4*len(v.Operators))
-	for _, id := range v.Operators {
-		members = order.AppendUint32(members, uint32(id))
-	}
-	return poolCommittee{v.Pool, string(members)}
-}
-
-// NoteStart takes the epoch of a start, and the generations in the vault. Call it before any plan is written or adopted.
-func (g *Guard) NoteStart(start duty.Epoch, generations []*cluster.Validator) {
+// NoteStart takes the epoch of a start. Call it before any plan is written or adopted.
+//
+// A store with no recent plan may be an old image. Each of its keys with no plan then gets the restMark, which is durable
+// no later than the next plan. So plans for other keys never make that image look current.
+func (g *Guard) NoteStart(start duty.Epoch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.startEpoch = start
-	for _, v := range generations {
-		if !v.OfOldLog {
-			continue
-		}
-		if committee := committeeOf(v); !g.atWork[committee] && g.plannedLately(v) {
-			g.atWork[committee] = true
+	g.store.memory.Lock()
+	defer g.store.memory.Unlock()
+	showsWork := func(e entry) bool { return e.plan.cleared && g.isRecent(e.plan) || g.isRecent(e.adopted) }
+	if start <= idleEpochs || slices.ContainsFunc(g.store.table.entries, showsWork) {
+		return
+	}
+	for _, e := range g.store.table.entries {
+		if !e.plan.written && !e.adopted.written && e.history.complete {
+			g.store.stageLocked(entry{validator: e.validator, adopted: restMark})
 		}
 	}
+}
+
+func (g *Guard) isRecent(p storedPlan) bool {
+	return p.written && g.chain.EpochOf(p.Slot)+idleEpochs >= g.startEpoch
 }
 
 // NoteVouch lets a person's vouch stand for a reading of a pool's lane in the latest epoch.
@@ -59,19 +61,17 @@ func (g *Guard) trustsViews(v *cluster.Validator) bool {
 		return true
 	}
 	tookOfficeLately := v.LowWatermark.Target+idleEpochs >= g.startEpoch
-	return tookOfficeLately || g.plannedLately(v) || g.wasNeverActive(v) && g.atWork[committeeOf(v)]
+	return tookOfficeLately || g.plannedLately(v) || g.wasNeverActive(v)
 }
 
 // plannedLately reports whether the store has a plan of a generation from at most idleEpochs before the start.
 func (g *Guard) plannedLately(v *cluster.Validator) bool {
-	isRecent := func(p storedPlan) bool {
-		return p.written && p.generation == v.Generation && g.chain.EpochOf(p.Slot)+idleEpochs >= g.startEpoch
-	}
+	isRecent := func(p storedPlan) bool { return p.generation == v.Generation && g.isRecent(p) }
 	stored := g.store.find(v.PublicKey)
 	return stored.plan.cleared && isRecent(stored.plan) || isRecent(stored.adopted)
 }
 
-// wasNeverActive reports whether a store that is older than the share has no plan for its key.
+// wasNeverActive reports whether a store that is older than the share has no plan for its key, and has never lain idle.
 func (g *Guard) wasNeverActive(v *cluster.Validator) bool {
 	stored := g.store.find(v.PublicKey)
 	return !stored.plan.written && !stored.adopted.written && stored.history.covers(v.Generation)

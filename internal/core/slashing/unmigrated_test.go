@@ -1,13 +1,13 @@
 package slashing_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
@@ -29,7 +29,7 @@ func TestWhatShowsAKeyOfTheOldLogInRecentUse(t *testing.T) {
 	}{
 		"its committee has planned lately":   {start: 7, members: members, want: true},
 		"its committee has lain idle":        {start: 8, members: members},
-		"another committee has planned":      {start: 7, members: []cluster.OperatorID{1, 2, 3, 5}},
+		"another committee has planned":      {start: 7, members: []cluster.OperatorID{1, 2, 3, 5}, want: true},
 		"the store may have lost its plans":  {start: 7, members: members, newStore: true},
 		"it has only just come to its seats": {start: 8, members: members, watermark: 6, want: true},
 	} {
@@ -46,7 +46,7 @@ func TestWhatShowsAKeyOfTheOldLogInRecentUse(t *testing.T) {
 			t.Fatal("the plan was refused")
 		}
 		guard.Close()
-		guard.NoteStart(c.start, []*cluster.Validator{queued, active})
+		guard.NoteStart(c.start)
 		if guard.SetView(tidewell, shared); guard.Cleared(queued) != c.want {
 			t.Errorf("%s: the views pass it: %v", name, !c.want)
 		}
@@ -55,7 +55,6 @@ func TestWhatShowsAKeyOfTheOldLogInRecentUse(t *testing.T) {
 
 // The disk has planned in every epoch since it got the share, so it is no restored image.
 func TestAQueuedKeyWithACommitteeOfItsOwnPassesOnADiskThatNeverRested(t *testing.T) {
-	known.Bug(t, "M547", "the views do not pass the queued key")
 	store := openStore(t, memdisk.New())
 	guard := slashing.NewGuard(store, decimalChain)
 	guard.SetView(tidewell, shared)
@@ -68,8 +67,29 @@ func TestAQueuedKeyWithACommitteeOfItsOwnPassesOnADiskThatNeverRested(t *testing
 		}
 	}
 	guard.Close()
-	guard.NoteStart(5, []*cluster.Validator{queued, active})
+	guard.NoteStart(5)
 	if guard.SetView(tidewell, shared); !guard.Cleared(queued) {
 		t.Error("the views do not pass the queued key")
+	}
+}
+
+func TestLaterPlansOfOtherKeysPassNoQueuedKeyOnADiskThatHasRested(t *testing.T) {
+	for _, committee := range [][]cluster.OperatorID{members, {1, 2, 3, 5}} {
+		disk := memdisk.New()
+		active := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: members, PublicKey: tbls.PublicKey{1}}
+		queued := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: committee, PublicKey: tbls.PublicKey{2}}
+		for _, start := range []duty.Epoch{5, 7, 10, 11} {
+			store := openStore(t, disk)
+			guard := slashing.NewGuard(store, decimalChain)
+			guard.NoteStart(start)
+			store.NoteNewShare(queued.PublicKey, 0)
+			if guard.SetView(tidewell, shared); guard.Cleared(queued) != (start < 10) {
+				t.Errorf("after the start in epoch %d, the views pass the key of %v: %v", start, committee, start >= 10)
+			}
+			guard.Adopt(active, slashing.Plan{Slot: decimalChain.FirstSlot(start), Source: start - 1})
+			if err := errors.Join(guard.Commit(), store.Close()); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
 }

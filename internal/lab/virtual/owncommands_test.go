@@ -23,7 +23,6 @@ func stopServingPools(n *virtual.Network, o *virtual.Operator) {
 
 func TestAMemberThatStopsServingHoldsUpNoPeersRestart(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M990", `duties of slots 28 to 39 landed, want all`)
 	const scenario = "{slots_per_epoch: 4, slots: 40, proposal_share: 0}"
 	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
 		n.RunTo(8.9)

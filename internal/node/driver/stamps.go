@@ -20,6 +20,7 @@ const tokenWait = 2 * recovery.LargestSkew
 // Stamps keeps the stamp of the store's plans off the disk. A *keeper.Stamps is one. Only Prove may wait.
 type Stamps interface {
 	Prove(context.Context) (keeper, tpm recovery.Match)
+	Revoked() duty.Epoch
 	Place(doubt duty.Epoch)
 	BearOut()
 	Forget()
@@ -85,6 +86,7 @@ func (d *Driver) askForProof() {
 	d.platform.Go(pause+keeperPatience, func(ctx context.Context) {
 		wait.Sleep(ctx, pause)
 		proof.Keeper, proof.TPM = d.folder.Stamps.Prove(ctx)
+		proof.Revoked = d.folder.Stamps.Revoked()
 	}, func() {
 		d.stamping.answered = proof.Start
 		d.step(engine.Proved{Proof: proof})

@@ -7,6 +7,7 @@
 //     folder's lock meanwhile. It has the stamp in memory only, so stopping the operator ends the stamp.
 //   - The stamp is a doubt epoch, and a digest of the last own plan for every key. It changes before a plan is written.
 //   - A start that is not proven stamps its own epoch as the doubt epoch.
+//   - The keeper also holds the epoch up to which plans show no pass of the start check. It rises before a handover leaves.
 //   - The keeper's stamp is forgotten at any sign of a snapshot: a stall of the keeper, a step or a gain of the clock,
 //     a node's jump or veto, a block from the future, or a twin. There is then none until the worker has gone through a start.
 //   - It is also forgotten when the operator may have been given up: after a minute in which no worker has run, and when

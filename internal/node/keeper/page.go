@@ -34,6 +34,21 @@ type Page struct {
 	watched atomic.Bool   // the keeper ends the stamp of a worker that is missing, or that has died overdue
 	number  atomic.Uint64 // stands for the keeper in its workers' tokens
 	since   atomic.Int64  // the last start that the keeper did not prove, in Unix nanoseconds
+
+	passesFrom atomic.Uint64 // as in Stamps
+	passesSeal atomic.Uint64 // the digest's first word as of that, since a worker of v0.3.0 changes only the digest
+}
+
+func (p *Page) writePasses(from duty.Epoch, s stamp) {
+	p.passesFrom.Store(uint64(from))
+	p.passesSeal.Store(binary.BigEndian.Uint64(s.digest[:]))
+}
+
+func (p *Page) readPasses() (from duty.Epoch) {
+	if p.passesSeal.Load() != p.digest[0].Load() {
+		return 0
+	}
+	return duty.Epoch(p.passesFrom.Load())
 }
 
 // heardUntil returns the time up to which a worker is known to have run, or 0.

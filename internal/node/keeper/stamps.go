@@ -37,6 +37,8 @@ type Stamps struct {
 	borneOut bool       // the doubt epoch rests on more than our own clocks, so the TPM may keep it
 	twinned  bool       // another process has run since the last start, so no place may have our stamp
 	era      uint64     // in which we stamp for the keeper; noEra from a sign of a snapshot until the next start
+
+	passesFrom duty.Epoch // the first epoch whose plans show a pass of the start check; 0 if that is not known
 }
 
 // NewStamps begins to keep the stamp of a store that has just been opened. link and tpm may each be nil.
@@ -84,6 +86,7 @@ func (s *Stamps) change(do func()) {
 	switch {
 	case s.link == nil:
 	case s.known && !s.twinned:
+		s.link.Page.writePasses(s.passesFrom, s.stamp)
 		s.link.Page.write(s.era, s.stamp)
 	default:
 		s.link.Page.write(noEra, stamp{})
@@ -102,6 +105,21 @@ func (s *Stamps) Stamp(digest slashing.PlanDigest, standsStill bool) error {
 // MayPlan implements slashing.Stamper. A TPM that misses a plan would prove a disk that lacks it.
 func (s *Stamps) MayPlan() bool { return s.chip == nil || s.chip.fault() == nil }
 
+// Revoke implements slashing.Stamper.
+func (s *Stamps) Revoke(through duty.Epoch) {
+	s.change(func() { s.passesFrom = max(s.passesFrom, through+1) })
+}
+
+// Revoked returns recovery.Proof's field of that name. Call it after Prove.
+func (s *Stamps) Revoked() duty.Epoch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.passesFrom == 0 {
+		return recovery.AllRevoked
+	}
+	return s.passesFrom - 1
+}
+
 // Prove begins a start: it compares the store with each place's stamp. Only the wait for the keeper ends with ctx.
 func (s *Stamps) Prove(ctx context.Context) (keeper, tpm recovery.Match) {
 	var era uint64 = noEra
@@ -119,6 +137,9 @@ func (s *Stamps) Prove(ctx context.Context) (keeper, tpm recovery.Match) {
 		s.known, s.placed, s.era = false, false, era
 		if s.link != nil {
 			keeper = s.match(s.link.Page.read(era))
+		}
+		if s.passesFrom = 0; keeper.Matches {
+			s.passesFrom = s.link.Page.readPasses()
 		}
 		tpm = s.match(inTPM, inTPMFound && !s.twinned)
 		s.borneOut, s.twinned = tpm.Matches, false

@@ -67,6 +67,7 @@ type check struct {
 	old    oldEnd  // by which that view goes
 	noView error
 	ended  map[cluster.GenerationID]bool
+	endsIn map[cluster.GenerationID]duty.Epoch
 	isNew  bool           // the engine has yet to get this view
 	told   *recovery.View // to the engine, or nil
 }
@@ -225,7 +226,7 @@ func (p *pool) checkOwn(
 		return w // as in nearly every slot
 	}
 	view := recovery.View{Start: start, Pool: p.id, OldRelease: map[cluster.OperatorID]bool{}}
-	view.Ended, view.Agreed = own.ended, map[cluster.OperatorID]bool{}
+	view.Ended, view.EndsIn, view.Agreed = own.ended, own.endsIn, map[cluster.OperatorID]bool{}
 	view.Halted, view.Head, view.HasOpening = own.told.Halted, own.told.Head, own.old.opened
 	askAgain := time.Duration(state.Definition.ChainSpec.SlotMS) * time.Millisecond / 2
 	for peer, name := range peers {
@@ -245,7 +246,7 @@ func (p *pool) checkOwn(
 		case version >= firstVersion && (in.linked[peer] || time.Since(own.askedAt[peer]) >= askAgain):
 			own.askedAt[peer] = time.Now()
 			p.Send(peer, message{Pool: p.id, Question: own.question}.frame())
-		case version > 0 && version < firstVersion && !state.Opened:
+		case version > 0 && version < firstVersion:
 			view.OldRelease[peer] = true
 		}
 	}
@@ -277,7 +278,7 @@ func (p *pool) look(ctx context.Context) {
 		return
 	}
 	own.view, own.old, own.isNew = answerOf(view), old, true
-	own.ended = endedIn(view, p.Vault().Record.Identity, own.start.Epoch)
+	own.ended, own.endsIn = endedIn(view, p.Vault().Record.Identity, own.start.Epoch)
 }
 
 func haltedIn(state *poolstate.State, identity manifest.Key) map[cluster.GenerationID]bool {
@@ -290,10 +291,12 @@ func haltedIn(state *poolstate.State, identity manifest.Key) map[cluster.Generat
 	return halted
 }
 
-// endedIn returns an operator's generations that a switch in the view of a start ends.
-func endedIn(view logkeeper.View, identity manifest.Key, start duty.Epoch) map[cluster.GenerationID]bool {
+// endedIn returns an operator's generations that a switch in the view of a start ends, and the first epochs of the lane's switches.
+func endedIn(
+	view logkeeper.View, identity manifest.Key, start duty.Epoch,
+) (map[cluster.GenerationID]bool, map[cluster.GenerationID]duty.Epoch) {
 	isUs := func(id cluster.OperatorID) bool { return view.State.Operators[id].Identity == identity }
-	ended := map[cluster.GenerationID]bool{}
+	ended, endsIn := map[cluster.GenerationID]bool{}, map[cluster.GenerationID]duty.Epoch{}
 	for v := range view.State.Concerning(identity) {
 		for next := 1; next < len(v.Generations); next++ {
 			successor := &v.Generations[next]
@@ -302,7 +305,10 @@ func endedIn(view logkeeper.View, identity manifest.Key, start duty.Epoch) map[c
 				inView = successor.FirstEpoch <= start+1
 			}
 			if inView && slices.ContainsFunc(v.Generations[next-1].Members, isUs) {
-				ended[cluster.GenerationID{PublicKey: v.PublicKey, Generation: uint32(next - 1)}] = true
+				id := cluster.GenerationID{PublicKey: v.PublicKey, Generation: uint32(next - 1)}
+				if ended[id] = true; !successor.OfOldLog() {
+					endsIn[id] = successor.FirstEpoch
+				}
 			}
 		}
 	}
@@ -311,5 +317,5 @@ func endedIn(view logkeeper.View, identity manifest.Key, start duty.Epoch) map[c
 			ended[cluster.GenerationID{PublicKey: locked.PublicKey, Generation: locked.Generation - 1}] = true
 		}
 	}
-	return ended
+	return ended, endsIn
 }

@@ -306,9 +306,10 @@ func TestMigration(t *testing.T) {
 
 		opened := logkeeper.View{State: old.Open(old.Opening()).State, OldLog: head}
 		view.Store(&opened)
-		if w.pass(slot); len(w.lastView().OldRelease) > 0 {
-			w.Error("the old release's plans count although the lane is open")
+		if w.pass(slot); !w.lastView().OldRelease[4] || len(w.lastView().OldRelease) != 1 {
+			w.Errorf("once the lane is open, the old release is at %v", w.lastView().OldRelease)
 		}
+		w.expectCleared(moved.PublicKey, false)
 
 		locked := []poollog.Outcome{{PublicKey: kept.PublicKey, Generation: 1}}
 		for _, c := range []struct {

@@ -1,0 +1,43 @@
+package slashing
+
+import (
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file carries a pass of the start check over a proven start. Package recovery says why that is safe.
+
+// KeepPasses passes, until the next start, each generation that has its own plan for a later epoch than revoked.
+func (g *Guard) KeepPasses(revoked duty.Epoch) {
+	g.RevokePasses(revoked)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.keptAfter = revoked
+}
+
+// RevokePasses sees to it that no later start keeps a pass by a plan for an epoch, or for an earlier one.
+func (g *Guard) RevokePasses(through duty.Epoch) {
+	g.store.memory.Lock()
+	defer g.store.memory.Unlock()
+	if stamper := g.store.stamping.stamper; stamper != nil {
+		stamper.Revoke(through)
+	}
+}
+
+// revokeHalted revokes the passes that halted generations have had. A later start may have a vault that lacks the halt.
+func (g *Guard) revokeHalted(halted map[cluster.GenerationID]bool) {
+	for id := range halted {
+		if plan := g.store.find(id.PublicKey).plan; plan.written {
+			g.RevokePasses(g.chain.EpochOf(plan.Slot))
+		}
+	}
+}
+
+func (g *Guard) keepsPass(v *cluster.Validator) bool {
+	plan := g.store.find(v.PublicKey).plan
+	if !plan.cleared || plan.generation != v.Generation || g.chain.EpochOf(plan.Slot) <= g.keptAfter {
+		return false
+	}
+	view := g.views[v.Pool]
+	return !view.Ended[v.GenerationID()] || view.EndsIn[v.GenerationID()] > g.keptAfter+1
+}

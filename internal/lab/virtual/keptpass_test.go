@@ -1,0 +1,78 @@
+package virtual_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+)
+
+func crashWorkers(n *virtual.Network, ids ...uint32) {
+	for _, o := range n.Operators(ids...) {
+		o.KillWorker()
+		o.Start()
+	}
+}
+
+func TestCrashedWorkersNeedNoViewToSignOn(t *testing.T) {
+	t.Parallel()
+	const scenario = `{validators: 4, slots_per_epoch: 4, slots: 28, proposal_share: 1, own_blocks: true, events: [
+		{at: 1, who: {ids: [4]}, do: kill}, {at: 5, do: execution_down, who: all}]}`
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		n.RunTo(15.99)
+		crashWorkers(n, 1, 2, 3)
+		n.ExpectAllLanded(17, 28)
+	})
+}
+
+func TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, apart("{at: 8, do: no_finality}"), func(n *virtual.Network) {
+		n.RunTo(2)
+		n.Pool.DieAtSwitch(moveTo(n, 5, 6, 7, 8))
+		n.RunTo(42)
+		crashWorkers(n, 1, 2, 3, 4)
+		n.ExpectAllLanded(44, 56)
+	})
+}
+
+// The stores are current, so the keepers prove each start.
+func TestAProvenStartKeepsNoPassForAVaultFromBeforeTheHandover(t *testing.T) {
+	t.Parallel()
+	for name, reboots := range map[string]bool{"under the same keepers": false, "after a reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const cutOff = "{at: 41, do: execution_down, who: {ids: [1, 2, 3, 4]}}, {at: 41, do: partition, who: {ids: [5, 6, 7, 8]}}"
+			virtual.Run(t, apart(cutOff), func(n *virtual.Network) {
+				former, vaults := n.Operators(1, 2, 3, 4), map[*virtual.Operator][]byte{}
+				n.RunTo(2)
+				for _, o := range former {
+					vaults[o] = must(os.ReadFile(filepath.Join(o.Dir, sharedb.File)))
+				}
+				n.Pool.DieAtSwitch(moveTo(n, 5, 6, 7, 8))
+				n.RunTo(42)
+				for _, o := range former {
+					if reboots {
+						o.Kill()
+					} else {
+						o.KillWorker()
+					}
+					loseLog(n, o)
+					must(0, os.WriteFile(filepath.Join(o.Dir, sharedb.File), vaults[o], 0o600))
+				}
+				startAll(n, 1, 2, 3, 4)
+				n.RunTo(44)
+				crashWorkers(n, 1, 2, 3, 4)
+				n.RunTo(52)
+				for _, o := range former {
+					if s := o.Status(); s.ProvenBy != recovery.ByKeeper || s.Uncleared != len(n.Pool.Keys()) {
+						n.T.Errorf("operator %d is proven by %q, and has %d uncleared keys", o.ID, s.ProvenBy, s.Uncleared)
+					}
+				}
+			})
+		})
+	}
+}
