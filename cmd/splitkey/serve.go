@@ -45,8 +45,7 @@ Anybody can make a pool definition with any name:
 check its id and its withdrawal address with the pool, by another route.
 
 After --stop the operator refuses all of that pool's requests, exits included. It goes on doing the duties of the
-validators that it has, until the pool replaces it. But it no longer reads the pool's log. So after a restart
-it resumes only in an epoch in which 2f+1 other members of the committee plan.`,
+validators that it has, until the pool replaces it. Meanwhile it reads the pool's log only for start checks.`,
 		Example: "  splitkey serve --dir alice definition.json\n  splitkey serve --dir alice --stop tidewell",
 		Args:    cli.WithUsage(cobra.MaximumNArgs(1)),
 	}

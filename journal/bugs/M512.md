@@ -12,6 +12,6 @@ Case: restart-at-epoch-edge-stops-chain, restart-on-sparse-chain-stops
 
 **The fix.** A start that the keeper proves [keeps its pass](../decisions/kept-pass.md).
 
-**The cost.** Two more words on the keeper's page. No pass is kept over the first restart after v0.3.0, or in the epoch of a reboot, or of a handover of any key.
+**The cost.** Two more words on the keeper's page. No pass is kept over the first restart after v0.3.0, or in the epoch of a reboot, or of a handover of any key or its rehearsal.
 
 **Tests.** `TestAProvenStartKeepsItsPass`, `TestCrashedWorkersNeedNoViewToSignOn`, `TestAProvenStartKeepsNoPassForAVaultFromBeforeTheHandover`, `TestTheKeeperRemembersWhatAnOldVaultForgets`, and four mutants whose names begin with `pass-`.

@@ -1,13 +1,15 @@
-# M990: after one member stops serving a pool, another's restart stops a committee that has a dead member
+# M990: after one member stopped serving a pool, another's restart stopped a committee that had a dead member
 
-**Status.** Open. Case: stop-serving-blocks-peers-restart
+**Status.** Fixed. Case: stop-serving-blocks-peers-restart
 
 **Found by.** An outside tester.
 
-**How it shows.** One of four members runs `splitkey serve --stop`, a second dies, and a third runs `splitkey restart`. The third stayed `uncleared`, and 0 of 32 attestations landed in eight epochs.
+**How it showed.** One of four members ran `splitkey serve --stop`, a second died, and a third ran `splitkey restart`. The third stayed `uncleared`, and 0 of 32 attestations landed in eight epochs.
 
-**Cause.** By reading: `startcheck.Checker.Frame` drops each frame of a pool that is not served, so the restarted member gets one view and needs two.
+**Cause.** An operator read no log of a pool that it had stopped serving. So the restarted member got one view, and needed two.
 
-**Fix.** Not tried. An operator could go on reading a stopped pool's log, and giving views of it, while it holds a share.
+**Fix.** It reads that log while it has a share, for start checks alone. A proven start [needs no view](M512.md) at all.
 
-**Test.** `TestAMemberThatStopsServingHoldsUpNoPeersRestart`, which is expected to fail. It passes if the first member goes on serving.
+**Cost.** A stopped pool's log still takes requests and disk, within its room.
+
+**Test.** `TestAMemberThatStopsServingHoldsUpNoPeersRestart`, `TestAMemberThatStopsServingStillHasViewsOfReboots`.

@@ -10,7 +10,7 @@
 | Any plan on a proven disk passes | Slashes, since the keeper also proves the second start of a restored disk: `passByAnyPlan` |
 | A plan after the doubt epoch passes | Slashes if only the vault goes back: `passOutlastsLimit`, `passOutlastsHalt` |
 | The stamp has a digest of the vault's limits | Not built. Each save of the vault would have to be ordered with the stamp |
-| The stamp has the epoch of the last limit or halt | Taken. Every handover passes through `Guard.SetSigningLimit`, so one line covers them all. It holds in 100,000 walks each for f = 1 and 2 |
+| The stamp has the epoch of the last limit or halt | Taken. Every handover passes through `Guard.CheckSigningLimit`, even with an empty vault, so one line covers them all. It holds in 100,000 walks each for f = 1 and 2 |
 | The TPM holds that epoch too | No. A copy on another machine cannot plan, but it can hand over |
 
 **What the first sketch lacked.** A vouch passes a generation only until the view shows a switch. A crash would have made that pass permanent. So a kept pass ends at a switch that was due by the keeper's epoch. A later switch does not end it, which is what [M185](../bugs/M185.md) needs.

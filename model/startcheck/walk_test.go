@@ -55,7 +55,7 @@ type holder struct {
 	// The keeper's stamp: the store that matches it, and its doubt epoch. It says nothing of the vault.
 	stamped store
 	doubt   uint8
-	// promised is the highest signing limit under which a worker of this keeper has handed over.
+	// promised is the highest watermark that a worker of this keeper has signed.
 	promised uint8
 	// countsAs is the start epoch, or an earlier one if the start is proven.
 	countsAs uint8
@@ -352,7 +352,7 @@ func (w *walk) handOver(i uint8, g int, watermark uint8) {
 	if h.limit[g] == 0 {
 		h.limit[g] = watermark
 	}
-	h.promised = max(h.promised, h.limit[g])
+	h.promised = max(h.promised, watermark)
 	w.tell("%c hands generation %d over at %d", 'A'+i, g, watermark)
 }
 

@@ -18,6 +18,8 @@ func (g *Guard) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) er
 	if !limit.Covers(signed) {
 		return fmt.Errorf("%w: our slashing store has %+v", ErrLimitTooLow, signed)
 	}
+	// A member whose vault lacks the key hands it over on this check alone.
+	g.RevokePasses(max(limit.Target, 1) - 1)
 	return nil
 }
 
@@ -34,7 +36,6 @@ func (g *Guard) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) erro
 		limit = limit.Min(earlier)
 	}
 	g.limits[v.GenerationID()] = limit
-	g.RevokePasses(max(limit.Target, 1) - 1)
 	return nil
 }
 

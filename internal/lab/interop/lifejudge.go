@@ -104,10 +104,10 @@ func (l *life) countOldDuties(ctx context.Context, member int) error {
 			return err
 		}
 		for _, d := range duties {
-			if d.Kind != duty.KindAttestation.String() && d.Kind != duty.KindProposal.String() {
-				continue
+			if d.Kind == duty.KindAttestation.String() || d.Kind == duty.KindProposal.String() {
+				l.oldDuties++
 			}
-			if l.oldDuties++; d.Outcome != tracker.Missed {
+			if d.Outcome != tracker.Missed {
 				l.oldSigned++
 			}
 		}
@@ -192,7 +192,7 @@ func (l *life) judgeVotes(epochs [][]index) []finding {
 		find("attestations", due.reaches(promised), "%v of the epochs %d to %d are in blocks, but for restarts of all members",
 			due, l.firstEpoch, last),
 		find("old disks", byOld == 0 && l.oldSigned == 0 && l.oldDuties >= len(formerMembers)*int(lifeValidators-firstImported) && l.oldEpoch <= last,
-			"the former members ran alone throughout epoch %d: they signed %d of their %d votes and blocks, and the chain has %d votes",
+			"the former members ran alone throughout epoch %d: they did %d duties, owed %d votes and blocks, and the chain has %d votes",
 			l.oldEpoch, l.oldSigned, l.oldDuties, byOld),
 		find("stop", afterStop == 0 && l.stopEpoch < last && !l.restarts[last],
 			"the stopped key has %d votes in the epochs %d to %d, with every member back from before the stop", afterStop, l.stopEpoch, last),

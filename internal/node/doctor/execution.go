@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -26,6 +27,7 @@ func (e *exam) executionNodes(ctx context.Context) {
 	if err != nil || e.record.ChainSpec().IsZero() {
 		return // the check of the beacon nodes has said so
 	}
+	consensus.Require(e.record.Network, e.record.ChainSpec())
 	nodes, err := e.Config.ExecutionNodes(e.record.Network, consensus, e.Sockets)
 	if err != nil {
 		e.note(Failure, "Set execution to a node's URL.", "%v", err)
@@ -35,6 +37,9 @@ func (e *exam) executionNodes(ctx context.Context) {
 	fanout.Over(len(nodes), len(nodes), func(i int) { readings[i] = e.readExecution(ctx, nodes[i]) })
 	clock := anchor.NewClock(e.record.ChainSpec())
 	for i, r := range readings {
+		if reach := clock.Reach(r.final.Time); r.err == nil && reach+anchor.MostFinalityLag < clock.Epoch(r.head.Time) {
+			r.err = e.explainOldFinal(ctx, consensus, nodes[i], reach)
+		}
 		if r.err != nil {
 			e.note(Warning, monitor.FixOf(logkeeper.CauseOf(r.err)), "%v", r.err)
 		} else {
@@ -42,6 +47,17 @@ func (e *exam) executionNodes(ctx context.Context) {
 				nodes[i].Name(), clock.Epoch(r.head.Time), clock.Reach(r.final.Time))
 		}
 	}
+}
+
+// explainOldFinal returns nil only if the chain itself does not finalise, which is no fault of the execution node's.
+func (e *exam) explainOldFinal(ctx context.Context, consensus *beacon.Client, node *execution.Client, reach duty.Epoch) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	checkpoint, err := consensus.Finalized(ctx)
+	if err != nil {
+		return fmt.Errorf("execution node %s has finalised only up to epoch %d, and %w", node.Name(), reach, err)
+	}
+	return logkeeper.CheckFinality(node, reach, checkpoint)
 }
 
 func (e *exam) readExecution(ctx context.Context, node *execution.Client) (r executionReading) {

@@ -24,7 +24,7 @@ func TestTheKeeperRemembersWhatAnOldVaultForgets(t *testing.T) {
 	m.plans(0, 45, 3)
 	expectRevoked("a plan", 3)
 
-	if err := m.guard.SetSigningLimit(validator(0), duty.Watermark{Source: 4, Target: 6, Slot: 60}); err != nil {
+	if err := m.guard.CheckSigningLimit(validator(0), duty.Watermark{Source: 4, Target: 6, Slot: 60}); err != nil {
 		t.Fatal(err)
 	}
 	expectRevoked("a handover", 5)

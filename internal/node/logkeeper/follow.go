@@ -118,30 +118,40 @@ func (p *pool) mend(ctx context.Context, r *readings) {
 	p.save(r)
 }
 
-// readNodes reads from the first node that has a fresh head, or else from the one with the latest.
+// blocks is what one node has named as its head and as finalised.
+type blocks struct {
+	node        *execution.Client
+	head, final execution.Block
+	noFinal     error // why it has named no finalised block
+	finalLags   error
+}
+
+// readNodes reads from the first node whose head and finalised block are fresh, or else from the one with the latest head.
 func (p *pool) readNodes(ctx context.Context, r *readings) error {
-	type staleHead struct {
-		node *execution.Client
-		head execution.Block
-	}
-	var stale []staleHead
+	var stale []blocks
 	var failures []error
 	for _, node := range p.keeper.Nodes() {
 		head, err := p.block(ctx, r, node.Head)
-		if err == nil && p.keeper.Now().Sub(r.clock.Moment(head.Time)) > freshSlots*p.slot() {
-			stale = append(stale, staleHead{node, head})
+		if err != nil {
+			failures = append(failures, err)
 			continue
 		}
-		if err == nil {
-			if err = p.readNode(ctx, r, node, head); err == nil {
-				return nil
-			}
+		b, isStale := blocks{node: node, head: head}, p.keeper.Now().Sub(r.clock.Moment(head.Time)) > freshSlots*p.slot()
+		if b.final, b.noFinal = p.block(ctx, r, node.Finalized); !isStale && b.noFinal == nil {
+			isStale, b.finalLags = p.judgeFinal(ctx, r.clock, node, head, b.final)
+		}
+		if isStale {
+			stale = append(stale, b)
+			continue
+		}
+		if err = p.readNode(ctx, r, b); err == nil {
+			return nil
 		}
 		failures = append(failures, err)
 	}
-	slices.SortStableFunc(stale, func(a, b staleHead) int { return cmp.Compare(b.head.Time, a.head.Time) })
-	for _, s := range stale {
-		err := p.readNode(ctx, r, s.node, s.head)
+	slices.SortStableFunc(stale, func(a, b blocks) int { return cmp.Compare(b.head.Time, a.head.Time) })
+	for _, b := range stale {
+		err := p.readNode(ctx, r, b)
 		if err == nil {
 			return nil
 		}
@@ -164,12 +174,12 @@ func (p *pool) block(ctx context.Context, r *readings, ask func(context.Context)
 	return b, err
 }
 
-func (p *pool) readNode(ctx context.Context, r *readings, node *execution.Client, head execution.Block) error {
+func (p *pool) readNode(ctx context.Context, r *readings, b blocks) error {
+	node, head, err := b.node, b.head, b.noFinal
 	sources, hangUp := p.sources(r, node)
 	defer hangUp()
-	final, err := p.block(ctx, r, node.Finalized)
-	if err == nil {
-		err = p.readFinal(ctx, r, node, final, sources)
+	if r.finalLags = b.finalLags; err == nil {
+		err = p.readFinal(ctx, r, node, b.final, sources)
 	}
 	if errors.Is(err, ErrContradiction) {
 		return fmt.Errorf("execution node %s: %w", node.Name(), err)
@@ -304,7 +314,7 @@ func (p *pool) foldNext(ctx context.Context, r *readings, list lane.List, source
 
 // verifier takes every core while no duty can need one: before we have caught up with our only pool.
 func (p *pool) verifier() *poolstate.Verifier {
-	if p.caughtUp || len(p.keeper.pools()) > 1 {
+	if p.caughtUp || len(p.keeper.linkedPools()) > 1 {
 		return nil
 	}
 	return &poolstate.Verifier{Cores: runtime.GOMAXPROCS(0)}

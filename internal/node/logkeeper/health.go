@@ -21,7 +21,7 @@ var errFull = errors.New("our copy has filled its room")
 
 // room returns how many bytes a pool's log may take, and whether there is any bound.
 func (k *Keeper) room() (bytes int64, bounded bool) {
-	return int64(cmp.Or(k.RoomMiB, DefaultRoomMiB)) << 20, len(k.pools()) > 1
+	return int64(cmp.Or(k.RoomMiB, DefaultRoomMiB)) << 20, len(k.linkedPools()) > 1
 }
 
 func (p *pool) checkRoom() error {
@@ -55,6 +55,7 @@ const (
 	NotMigrated  Cause = keyapi.LacksOldLog
 	LaterVersion Cause = "later_version"
 	Full         Cause = "full"
+	StaleFinal   Cause = "stale_final_block"
 	NodeFails    Cause = "node_fails"
 )
 
@@ -66,7 +67,7 @@ func CauseOf(err error) Cause {
 	}{
 		{ErrContradiction, Contradicted}, {poolstate.ErrOldLog, NotMigrated}, {poolstate.ErrVersion, LaterVersion},
 		{errFull, Full}, {execution.ErrWrongChain, WrongChain}, {execution.ErrNotDeployed, NotDeployed},
-		{execution.ErrNoAPI, NoAPI}, {ErrNoNode, NoAPI},
+		{execution.ErrNoAPI, NoAPI}, {ErrNoNode, NoAPI}, {errStaleFinal, StaleFinal},
 	} {
 		if errors.Is(err, known.err) {
 			return known.cause
@@ -106,8 +107,8 @@ func (k *Keeper) Health() (all []Health) {
 				h.HeadEpoch = &epoch
 			}
 		}
-		if r.problem != nil {
-			h.Problem, h.Cause = strings.ReplaceAll(r.problem.Error(), "\n", "; "), CauseOf(r.problem)
+		if problem := cmp.Or(r.problem, r.finalLags); problem != nil {
+			h.Problem, h.Cause = strings.ReplaceAll(problem.Error(), "\n", "; "), CauseOf(problem)
 		}
 		if r.unsaved != nil {
 			h.Unsaved = r.unsaved.Error()

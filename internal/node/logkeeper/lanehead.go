@@ -11,7 +11,7 @@ import (
 // LaneEpoch returns the epoch of the head at which the last reading has found a pool's lane, unless that reading failed.
 // Unlike HeadEpoch, it asks nothing of the old log.
 func (k *Keeper) LaneEpoch(id manifest.Digest) (_ duty.Epoch, read bool) {
-	return k.readingsOf(id).laneEpoch()
+	return k.linkedReadingsOf(id).laneEpoch()
 }
 
 func (r *readings) laneEpoch() (_ duty.Epoch, read bool) {

@@ -49,7 +49,8 @@ type readings struct {
 
 	directory *Directory
 	problem   error // why the last reading failed
-	unsaved   error // why the last save did
+	finalLags error // why it may lack final records, although it has succeeded
+	unsaved   error // why the last save failed
 }
 
 // before returns how many records of a list lie before an epoch. Those from before genesis lie before every epoch.
@@ -169,7 +170,7 @@ func (r *readings) view(from copied, start duty.Epoch) View {
 
 // FinalView returns the view of a start in an epoch, if a final reading reaches far enough. That may be from the disk.
 func (k *Keeper) FinalView(id manifest.Digest, start duty.Epoch) (View, error) {
-	r := k.readingsOf(id)
+	r := k.linkedReadingsOf(id)
 	if r == nil {
 		return View{}, ErrUnread
 	}
@@ -186,7 +187,7 @@ func (k *Keeper) FinalView(id manifest.Digest, start duty.Epoch) (View, error) {
 // View is FinalView, but also takes the view from a busy head. It may wait for our node, once for each head.
 func (k *Keeper) View(ctx context.Context, id manifest.Digest, start duty.Epoch) (View, error) {
 	view, err := k.FinalView(id, start)
-	p := k.pools()[id]
+	p := k.linkedPools()[id]
 	if err == nil || p == nil {
 		return view, err
 	}

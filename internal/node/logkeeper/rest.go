@@ -38,5 +38,5 @@ func (p *pool) isAtRest(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.patience())
 	defer cancel()
-	return p.keeper.pools()[p.id] != nil && nodes[0].HasLatestTip(ctx, r.final.state.Lane.ID, r.head.list.Tip())
+	return p.isFollowed() && nodes[0].HasLatestTip(ctx, r.final.state.Lane.ID, r.head.list.Tip())
 }

@@ -81,6 +81,8 @@ func FixOf(cause logkeeper.Cause) string {
 			"`splitkey pool resume`. If not, ask it to run `splitkey pool migrate`."
 	case logkeeper.LaterVersion:
 		return "Upgrade Splitkey."
+	case logkeeper.StaleFinal:
+		return "See that the execution node's beacon node drives it, and that no cache stands before it."
 	case logkeeper.Full:
 		return "Raise the setting pool_log_mib and restart, if the pool can explain its log."
 	}
