@@ -55,3 +55,15 @@ func TestAKeptPassEndsAtAHaltOrASwitchThatAnEarlierImageMayHaveFollowed(t *testi
 		expect(t, "the pass beside a halt", o.Guard.Cleared(o.validator(0)), false)
 	}
 }
+
+func TestBeforeTheMigrationAKeptPassNeedsANewLease(t *testing.T) {
+	o := unmigrated(t, 33)
+	expect(t, "the vote", o.Guard.Record(o.validator(0), 35, o.vote(35, 2)), nil)
+	expect(t, "the sync", o.Guard.Commit(), nil)
+	o.restartProven(43, midSlot, 1)
+	expect(t, "the pass with no lease", o.Guard.Cleared(o.validator(0)), false)
+	view := recovery.View{HeadOnly: true}
+	view.Head.LeaseEnd = 6
+	o.hearsView(view)
+	expect(t, "the pass under a lease", o.Guard.Cleared(o.validator(0)), true)
+}

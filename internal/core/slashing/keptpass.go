@@ -39,5 +39,8 @@ func (g *Guard) keepsPass(v *cluster.Validator) bool {
 		return false
 	}
 	view := g.views[v.Pool]
+	if v.OfOldLog && !view.Head.Opened && view.Head.LeaseEnd == 0 {
+		return false // the start has forgotten when our lease ends
+	}
 	return !view.Ended[v.GenerationID()] || view.EndsIn[v.GenerationID()] > g.keptAfter+1
 }

@@ -31,7 +31,7 @@ func (l *lease) renew(epoch duty.Epoch) { l.until = max(l.until, epoch+leaseEpoc
 
 // LeaseEnd returns the first epoch for which an opening that we have not read may have ended our keys. It is never zero.
 func (k *Keeper) LeaseEnd(id manifest.Digest) duty.Epoch {
-	if r := k.readingsOf(id); r != nil {
+	if r := k.linkedReadingsOf(id); r != nil {
 		return max(r.leaseEnd, 1)
 	}
 	return 1
