@@ -106,7 +106,7 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, ask
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			chain, err := p.readStakes(ctx)
-			if err == nil && endsValidator && slices.ContainsFunc(chain.Stakes, func(s *requests.Stake) bool { return s.XMSS != nil }) {
+			if err == nil && endsValidator && slices.ContainsFunc(chain.Stakes, func(s *requests.Stake) bool { return s.Renewal != nil }) {
 				err = chain.ReadRegistrations(ctx, p.node)
 			}
 			if err != nil {

@@ -105,3 +105,28 @@ func TestALeaverThatKeepsItsIzarKeyIsNotCalledErased(t *testing.T) {
 		expectPoolsCases(n, "unerased", 0)
 	})
 }
+
+func TestAFolderWithNoCertificateKnowsWhenAnIzarKeyEnds(t *testing.T) {
+	t.Parallel()
+	options := beforeIzar(14, 96)
+	options.Allow = mayMissDuties
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(1)
+		n.Pool.Do(makeIzarKeys(32, time.Minute, n.Pool.Keys()...))
+		made := must(readStakes(n)).Stakes[0]
+		registerIzarKey(n, 0, made.Credentials.Address())
+		n.RunTo(88)
+		copied := n.Pool.Copy()
+		must(0, os.RemoveAll(filepath.Join(copied.Dir, izarkey.Dir)))
+		n.Pool, copied = copied, n.Pool
+		defer func() { n.Pool = copied }()
+		expectPoolsCases(n, "izar_key_spent", 1)
+		must(n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			must(0, p.ReadLog(ctx))
+			if end := must(p.ConfirmedStaking(ctx))[0].XMSSEnd; end != made.XMSSEnd || end == 0 {
+				n.T.Errorf("the key ends in epoch %d, want %d", end, made.XMSSEnd)
+			}
+			return new(report.Outcome), nil
+		}))
+	})
+}

@@ -51,7 +51,7 @@ func (p *Pool) ConfirmedStaking(ctx context.Context) ([]requests.Validator, erro
 	return p.staking(keys, seats, custodies)
 }
 
-// Staking is ConfirmedStaking for a summary that is at hand. It asks only about this folder's leanXMSS keys.
+// Staking is ConfirmedStaking for a summary that is at hand. Before Izar it asks only about this folder's leanXMSS keys.
 func (l Look) Staking(summary report.Summary) ([]requests.Validator, error) {
 	keys, err := l.c.loadIzarKeys()
 	if err != nil {
@@ -61,7 +61,9 @@ func (l Look) Staking(summary report.Summary) ([]requests.Validator, error) {
 	for i := range summary.Validators {
 		seats[summary.Validators[i].PublicKey] = summary.Validators[i].Seats
 	}
-	keyed := filter(l.State().InOrder(), func(v *validator) bool { return v.HasSeats() && keys[v.PublicKey] != nil })
+	rules, unread := l.c.presentRules(l.c.ctx) // the status has a finding for a node that cannot say
+	isIzar := unread == nil && rules.HashBased
+	keyed := filter(l.State().InOrder(), func(v *validator) bool { return v.HasSeats() && (isIzar || keys[v.PublicKey] != nil) })
 	all, err := l.c.staking(keys, seats, izarkeys.Pool{Caller: l.Caller(), Silent: l.c.silent}.Custodies(l.c.ctx, keyed))
 	return all, cmp.Or(err, l.c.ctx.Err())
 }
@@ -84,29 +86,40 @@ func (p *Pool) staking(
 	all := make([]requests.Validator, len(counted))
 	for i, v := range counted {
 		all[i] = requests.Validator{Key: v.PublicKey, Members: v.Members(), Evidence: survey.EvidenceOf(v, seats[v.PublicKey])}
-		custody := custodies[v.PublicKey]
-		if key := keys[v.PublicKey]; key == nil {
-			all[i].XMSSBegun = custody.Holders > 1 || custody.Making > 1
-		} else if err := p.addIzarKey(&all[i], v, key, custody); err != nil {
+		if err := p.addIzarKey(&all[i], v, keys[v.PublicKey], custodies[v.PublicKey]); err != nil {
 			return nil, err
 		}
 	}
 	return all, err
 }
 
+// addIzarKey takes this folder's key, or nil. Another folder may have made one, so the members' certificate counts too.
 func (p *Pool) addIzarKey(to *requests.Validator, v *validator, key *izarkeys.Key, custody izarkeys.Custody) error {
+	switch {
+	case key != nil:
+		to.XMSS = new(key.Registration())
+	case custody.Holders > 1:
+		to.XMSSBegun, key = true, &izarkeys.Key{Certificate: *custody.Certificate}
+	default:
+		to.XMSSBegun = custody.Making > 1
+		return nil
+	}
 	lineups, err := key.Lineups(p.folder.Path(""), p.State(), v)
-	if err != nil {
+	if err != nil && to.XMSS != nil {
 		return err
 	}
+	if err != nil { // two members have made it up, which must not hide the pool's other validators
+		to.XMSSUnseen = true
+		return nil
+	}
 	renewFrom, end := key.Certificate.Life(uint64(p.Definition().ChainSpec.SlotsPerEpoch), p.slotLength())
-	to.XMSS, to.XMSSEnd = new(key.Registration()), duty.Epoch(key.Certificate.Charter.Layout.End())
+	to.XMSSEnd = duty.Epoch(key.Certificate.Charter.Layout.End())
 	to.Renewal = &requests.Renewal{From: duty.Epoch(renewFrom), By: duty.Epoch(end), Worn: lineups.WhyWorn()}
-	if custody.Key != to.XMSS.Key {
+	if custody.Key != key.Certificate.Key {
 		custody.Holders, custody.Ready, custody.Lacking = 0, nil, cluster.Union(custody.Lacking, custody.Ready)
 	}
 	_, copyErr := os.Stat(key.TablePath(p.folder.Path("")))
-	lacksTable := len(custody.Lacking) == txmss.Members && errors.Is(copyErr, os.ErrNotExist)
+	lacksTable := to.XMSS != nil && len(custody.Lacking) == txmss.Members && errors.Is(copyErr, os.ErrNotExist)
 	lacksSecrets := custody.Answered-custody.Holders > txmss.Members-txmss.Threshold
 	isMoving := v.NextGeneration() > 1 && v.Newest().FirstEpoch >= p.State().EpochAt(time.Now()) // a newcomer may not have its part yet
 	to.XMSSLacking, to.XMSSUnseen, to.XMSSLost = custody.Lacking, len(custody.Ready) < txmss.Threshold, (lacksSecrets || lacksTable) && !isMoving

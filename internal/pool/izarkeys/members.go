@@ -219,7 +219,8 @@ func (p Pool) checkCopy(k *Key) error {
 
 // Custody is what a validator's members say of its leanXMSS key.
 type Custody struct {
-	Key               xmss.PublicKey // that most of them show; zero if none shows one
+	Key               xmss.PublicKey       // that most of them show; zero if none shows one
+	Certificate       *izarkey.Certificate // of that key, or nil
 	Holders, Answered int
 	Making            int // how many have an unfinished ceremony
 	// Ready say that they could sign with it. Lacking are the others that have answered.
@@ -240,7 +241,7 @@ func (p Pool) Custodies(ctx context.Context, validators []*poolstate.Validator) 
 		custody := Custody{Answered: len(c.standings), Making: len(c.progress)}
 		certificate, holders := c.certified()
 		if certificate != nil {
-			custody.Key, custody.Holders = certificate.Key, len(holders)
+			custody.Key, custody.Certificate, custody.Holders = certificate.Key, certificate, len(holders)
 		}
 		for _, member := range slices.Sorted(maps.Keys(c.standings)) {
 			if slices.Contains(holders, member) && !c.standings[member].Incomplete {

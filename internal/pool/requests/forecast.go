@@ -2,6 +2,7 @@ package requests
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -64,6 +65,9 @@ const (
 	NoRoom Fate = "no_room"
 	// Exited, since a source must be active by the fork: give it a key of its own, by `pool izar create 0xKEY`.
 	Inactive Fate = "inactive"
+	// Exited, since its consolidation is pending at the fork, which finishes only one whose target has a key of its own: run
+	// `plan`, `create` and `register`.
+	Dropped Fate = "consolidation_dropped"
 	// Its first deposit waits in the chain's queue, so it has no index and cannot be registered: run `plan`, `create` and
 	// `register` once the chain has it.
 	DepositQueued Fate = "deposit_queued"
@@ -90,6 +94,7 @@ var Fates = []FateMeaning{
 	{Unregistered, "exited: the chain has no registration"},
 	{TargetUnfit, "exited: the target is leaving, or is not registered for itself"},
 	{NoRoom, "exited with stake: the target's cap leaves no room for it"},
+	{Dropped, "exited with stake: the fork drops a pending consolidation whose target has no key of its own"},
 	{Inactive, "exited: the chain consolidates only a source that is active by the fork"},
 	{DepositQueued, "left out: the first deposit still waits in the chain's queue, and no registration can come before it"},
 	{NotFinal, "exited: the registration, or the target's, is not final yet"},
@@ -101,6 +106,10 @@ var Fates = []FateMeaning{
 	{Crosses, "kept, with the certified leanXMSS key"},
 }
 
+func (f Fate) words() string {
+	return Fates[slices.IndexFunc(Fates, func(m FateMeaning) bool { return m.Fate == f })].Words
+}
+
 // IsWell reports whether the fate needs nobody's action.
 func (f Fate) IsWell() bool {
 	return f == Crosses || f == Consolidated || f == MovesOut || f == Leaving
@@ -108,7 +117,7 @@ func (f Fate) IsWell() bool {
 
 // Exits reports whether the fork would exit the validator while it still has stake.
 func (f Fate) Exits() bool {
-	return f == NotFinal || f == Unregistered || f == NoAddress || f == TargetUnfit || f == NoRoom || f == Inactive
+	return f == NotFinal || f == Unregistered || f == NoAddress || f == TargetUnfit || f == NoRoom || f == Inactive || f == Dropped
 }
 
 // Verdict is one validator's fate.
@@ -194,6 +203,8 @@ func (u *upgrade) room(target *Stake) uint64 {
 
 func (u *upgrade) fate(s *Stake) Fate {
 	switch r, standing := u.registered[s.Index], u.standingAtFork(s); {
+	case u.isPendingAtFork(s) && !u.isTarget(s.into):
+		return Dropped
 	case s.Status.Leaving() && s.hasAddress():
 		return Leaving
 	case !s.hasAddress():

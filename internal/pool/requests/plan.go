@@ -82,6 +82,10 @@ func (c *Chain) Plan(capEther uint16) *Plan {
 	for _, s := range c.Stakes {
 		switch p.then.fate(s) {
 		case Leaving, MovesOut:
+		case Dropped:
+			if !p.canBeTarget(s.into) {
+				p.Unplaced = append(p.Unplaced, Unplaced{s, "the target of its pending consolidation needs a key, and so four members that can sign"})
+			}
 		case NoAddress:
 			p.Unplaced = append(p.Unplaced, Unplaced{s, "it has no withdrawal address"})
 		case UnknownKey, TargetUnsigned:
@@ -186,12 +190,12 @@ func (p *planning) newTarget(s *Stake) *Target {
 	return t
 }
 
-// keep returns the validators whose keys are made or begun, with the sources that the chain rightly has for them, and
-// then all others.
+// keep returns the validators whose keys are made, begun or needed, with the sources that the chain rightly has for them,
+// and then all others.
 func (p *planning) keep(stakes []*Stake) (targets []*Target, free []*Stake) {
 	byIndex := map[duty.ValidatorIndex]*Target{}
 	for _, s := range stakes {
-		if (s.XMSS != nil || s.XMSSBegun) && !p.now.standingAtFork(s).IsBarred() {
+		if (s.XMSS != nil || s.XMSSBegun) && !p.now.standingAtFork(s).IsBarred() || s.awaitsAtFork && p.canBeTarget(s) {
 			byIndex[s.Index] = p.newTarget(s)
 			targets = append(targets, byIndex[s.Index])
 		}

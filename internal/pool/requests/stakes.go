@@ -61,7 +61,10 @@ type Stake struct {
 	ArrivingGwei uint64 // by pending consolidations
 	QueuedGwei   uint64 // by top-ups that the chain has yet to credit; read only while it takes registrations
 
-	into *Stake // the pool's validator into which its consolidation is pending, or nil
+	withdrawable duty.Epoch
+	// awaitsAtFork says that a consolidation into it will still be pending at the fork, which drops that unless it has a key.
+	awaitsAtFork bool
+	into         *Stake // the pool's validator into which its consolidation is pending, or nil
 }
 
 func (s *Stake) String() string { return fmt.Sprintf("validator %d (%v)", s.Index, s.Key) }
@@ -184,6 +187,11 @@ func (c *Chain) standingAtFork(s *Stake) survey.Standing {
 	return s.Standing(max(c.Epoch, c.Izar), true)
 }
 
+// isPendingAtFork reports whether the fork comes before a validator's consolidation into another of the pool can end.
+func (c *Chain) isPendingAtFork(s *Stake) bool {
+	return s.into != nil && c.Izar != Undated && s.withdrawable >= c.Izar
+}
+
 // hasLiveKey reports whether a validator has a leanXMSS key that may sign at the fork. It can get no second one.
 func (c *Chain) hasLiveKey(s *Stake) bool { return s.XMSS != nil && !c.standingAtFork(s).IsBarred() }
 
@@ -212,6 +220,7 @@ func readAccounts(ctx context.Context, node *beacon.Client, indices []duty.Valid
 		stakes = append(stakes, &Stake{
 			ValidatorState: beacon.ValidatorState{Index: a.Index, Status: a.Status, Credentials: a.Validator.Credentials()},
 			Name:           request.Name(a.Validator.PublicKey), Activation: a.Validator.Activation, Gwei: a.Gwei, CapGwei: a.Validator.CapGwei,
+			withdrawable: a.Validator.Withdrawable,
 		})
 	}
 	return stakes, nil
@@ -248,6 +257,7 @@ func (c *Chain) addQueues(ctx context.Context, node *beacon.Client, stakes []*St
 		find(stakes, p.Target).ArrivingGwei += find(sources, p.Source).Gwei
 		if source := find(stakes, p.Source); source != nil {
 			source.into = find(stakes, p.Target)
+			source.into.awaitsAtFork = source.into.awaitsAtFork || c.isPendingAtFork(source)
 		}
 	}
 	return nil

@@ -140,3 +140,48 @@ func TestARenewedTargetPassesItsSourcesOn(t *testing.T) {
 		}
 	})
 }
+
+func TestBeforeIzarNoStakeMovesTowardsARegisteredKeyThatCannotSign(t *testing.T) {
+	for says, evidence := range map[string]survey.Evidence{
+		"<nil>": {XMSSEnd: 101}, "HAVE LOST": {XMSSLost: true}, "end before the fork": {XMSSEnd: 100}, "may be lost": {XMSSUnseen: true},
+	} {
+		c := registered(MostCap, 32, 32)
+		c.Stakes[0].Evidence = evidence
+		if _, err := c.Consolidate(c.Stakes[1], c.Stakes[0]); !strings.Contains(fmt.Sprint(err), says) {
+			t.Errorf("%+v: got %v, want %q", evidence, err, says)
+		}
+	}
+}
+
+func TestNearAPublicForkOnlyARegisteredTargetTakesAConsolidation(t *testing.T) {
+	c := registered(MostCap, 32, 32, 32)
+	c.Public = true
+	if _, err := c.Consolidate(c.Stakes[2], c.Stakes[1]); !strings.Contains(fmt.Sprint(err), "fork is near") {
+		t.Errorf("into a source: %v", err)
+	}
+	if _, err := c.Consolidate(c.Stakes[2], c.Stakes[0]); err != nil {
+		t.Errorf("into the target: %v", err)
+	}
+}
+
+func TestAConsolidationThatIsPendingAtTheForkGetsATargetWithAKey(t *testing.T) {
+	for mends, want := range map[bool][]int{false: {64, 0, -32}, true: {32, 64, 0}} {
+		onChain(t, 3, "", func(r *rig) {
+			r.giveKeys(0)
+			r.register(MostCap)
+			r.send(request.Consolidate(r.name(1), r.name(1), leastFee))
+			r.runTo(izarEpoch - 3.9)
+			r.send(request.Consolidate(r.name(2), r.name(1), leastFee))
+			r.runTo(izarEpoch - 3.4)
+			r.expectFates(MostCap, Crosses, Consolidated, Dropped)
+			if mends {
+				r.register(MostCap)
+				r.runTo(izarEpoch - 0.5)
+				r.expectFates(MostCap, Crosses, Crosses, Leaving)
+			}
+			if ether := r.cross(); !slices.Equal(ether, want) {
+				r.Errorf("after the fork: %v, want %v", ether, want)
+			}
+		})
+	}
+}

@@ -79,7 +79,7 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 	if err := cmp.Or(source.checkOngoing(), c.checkServed(source), source.checkNoWithdrawal()); err != nil {
 		return Request{}, err
 	}
-	if err := cmp.Or(target.checkOngoing(), target.Standing(c.Epoch, c.Epoch >= c.Izar).Err()); err != nil {
+	if err := cmp.Or(target.checkOngoing(), c.checkKeepsSigning(target)); err != nil {
 		return Request{}, fmt.Errorf("the target: %w", err)
 	}
 	capGwei := cmp.Or(target.CapGwei, mostCompoundedEther*deposit.GweiPerEther)
@@ -95,7 +95,7 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 		return Request{}, errors.New("a consolidation into it is pending, whose stake would be paid out")
 	case target.weight()+source.weight() >= capGwei+slackGwei:
 		return Request{}, fmt.Errorf("the target stakes %s ETH at most, and the chain would pay the rest out", Ether(capGwei))
-	case c.Epoch >= c.Izar && target.Renewal != nil && c.Epoch >= target.Renewal.From && source.Standing(target.XMSSEnd, true) == survey.Signs:
+	case source.Renewal != nil && target.Renewal != nil && c.Epoch >= target.Renewal.From && source.Standing(target.XMSSEnd, true) == survey.Signs:
 		return Request{}, fmt.Errorf("the target's leanXMSS key runs out in epoch %d, before its own: consolidate the other way", target.XMSSEnd)
 	}
 	target.ArrivingGwei += source.weight()
@@ -103,6 +103,26 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 	var err error
 	r.First, err = c.passSourcesOn(source, target)
 	return r, err
+}
+
+// checkKeepsSigning fails unless a validator can sign now, and its registration leads to a key that can sign under Izar.
+func (c *Chain) checkKeepsSigning(s *Stake) error {
+	if err := s.Standing(c.Epoch, c.Epoch >= c.Izar).Err(); err != nil {
+		return err
+	}
+	if c.Epoch >= c.Izar {
+		if s.XMSS == nil && s.Renewal == nil {
+			return survey.Unseen.Err()
+		}
+		return nil
+	}
+	switch fate := c.upgrade(0).fate(s); {
+	case slices.Contains([]Fate{KeyLost, KeySpent, KeyUnseen, WrongKey, UnknownKey, TargetUnsigned, GivenAway}, fate):
+		return fmt.Errorf("at Izar it would be %s; see `splitkey pool izar check`", fate.words())
+	case c.Public && c.Izar-c.Epoch <= ClosingEpochs && fate != Crosses:
+		return errors.New("the Izar fork is near, and drops a pending consolidation unless the target's own key is registered and final")
+	}
+	return nil
 }
 
 // passSourcesOn registers the sources that a target has for Izar with its heir. It notes that in the chain's

@@ -121,7 +121,7 @@ func (j *judge) judgeIzar() {
 		switch fate := meaning.Fate; {
 		case count.Fates[fate] == 0 || fate.IsWell():
 			continue
-		case fate.Exits():
+		case fate.Exits(), fate == requests.DepositQueued:
 			k = izarExits
 		case fate == requests.KeyLost, fate == requests.Stranded:
 			continue // each has a finding of its own
@@ -140,7 +140,7 @@ func (j *judge) judgeIzar() {
 func findIzarKeys(staking []requests.Validator) map[tbls.PublicKey]requests.Validator {
 	keyed := map[tbls.PublicKey]requests.Validator{}
 	for _, v := range staking {
-		if v.XMSS != nil {
+		if v.Renewal != nil {
 			keyed[v.Key] = v
 		}
 	}
@@ -155,7 +155,7 @@ func (j *judge) izarHasCome() bool {
 
 // noteIzarKey names those who lack a key before the fork too, while no duty shows it. A newcomer owes nothing until it signs.
 func (j *judge) noteIzarKey(v *Validator, members committee, key requests.Validator) {
-	if key.XMSS == nil {
+	if key.Renewal == nil {
 		return
 	}
 	note := func(k *kind, why string) {
