@@ -10,7 +10,7 @@ Case: lost-hot-key-strands-a-job
 
 **Cause.** The folder knew its own orders only from notes under the hot key's seal.
 
-**Fix.** It also keeps them in `ordered-here.json`. The old seal stays untrusted, since that key may be stolen. So a job that v0.3.0 began still needs its hot key and its store.
+**Fix.** It also keeps them in `ordered-here.json`. The old seal stays untrusted, since that key may be stolen. [P1207](P1207.md) adds the jobs that v0.3.0 began.
 
 **Cost.** A new file in the folder, with two digests for each key that a delegated key has ordered.
 

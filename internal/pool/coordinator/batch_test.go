@@ -209,6 +209,19 @@ func TestARequestOutlastsALostHotKey(t *testing.T) {
 	})
 }
 
+func TestARequestThatOnlyTheStoreKnewOutlastsIt(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.delegate(delegation(9, 0))
+		w.killedAt("waiting for finality", 1, func(ctx context.Context) {
+			_ = lastError(w.pool.CreateOnce(ctx, coordinator.Request{Name: "job", Count: 2}))
+		})
+		w.reopen("ordered-here.json") // as v0.3.0 leaves a folder
+		must(w.pool.Resume(w.Context()))
+		w.reopen(folder.StoreFile)
+		w.createOnce("job", 2)
+	})
+}
+
 func (w *world) loseHotKey() {
 	w.reopen(folder.KeyFile)
 	must(w.pool.ReplaceHotKey(w.Context(), vault.Light))

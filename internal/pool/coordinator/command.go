@@ -136,6 +136,7 @@ func (c *command) begin(needed ...ripeChoice) error {
 		return err
 	}
 	c.shareCustomers()
+	c.keepOrders()
 	if err := c.dropDiscardedPlan(); err != nil {
 		return err
 	}

@@ -40,6 +40,17 @@ func (p *Pool) noteOrdered(order *mandate.Create) error {
 	return notes.AddOrders(digests)
 }
 
+// keepOrders lets the delegated keys' orders outlast the store. A failure loses nothing yet, and the next command tries again.
+func (c *command) keepOrders() {
+	delegated := validatorIDsOf(slices.Collect(c.State().Like((*validator).ByDelegate)))
+	if len(delegated) == 0 || c.folder.ReadOnly() {
+		return
+	}
+	if notes, err := c.notes(); err == nil {
+		_ = notes.KeepOrders(delegated)
+	}
+}
+
 // mayFund reports whether the guardian has ordered a generated key, or else this folder has. A request has only its own
 // keys, and no other command has those, so that no deposit is handed out in two ways. A named batch has only its own too.
 func (c *command) mayFund(v *validator) bool {
@@ -183,6 +194,7 @@ var ErrOrderedElsewhere = errors.New("the log has this request's validators, but
 func (p *Pool) CreateOnce(ctx context.Context, r Request) ([]deposit.Data, *report.Outcome, error) {
 	c, err := p.With(Options{request: r.text()}).beginUnattended(ctx)
 	if err == nil {
+		c.keepOrders()
 		err = cmp.Or(c.findFunded(), p.checkTakesDeposits(ctx), c.openLedger())
 	}
 	if err == nil {

@@ -41,6 +41,15 @@ func (n *Notes) AddOrders(digests []manifest.Digest) error {
 	return cmp.Or(disk.Save(n.folder.Path(orderedFile), orderedFormat.EncodeText(&file)), n.save())
 }
 
+// KeepOrders copies the store's orders into the folder, if that lacks the order of one of some validators.
+// v0.3.0 and other folders note theirs only in the store.
+func (n *Notes) KeepOrders(validatorIDs []manifest.Digest) error {
+	if !slices.ContainsFunc(validatorIDs, func(id manifest.Digest) bool { return n.Ordered(id) && !n.ordered[id] }) {
+		return nil
+	}
+	return n.AddOrders(slices.Collect(maps.Keys(n.plans)))
+}
+
 // Ordered reports whether AddOrders has noted a digest.
 func (n *Notes) Ordered(digest manifest.Digest) bool {
 	if n.ordered == nil {
