@@ -1,11 +1,13 @@
-# M152: Restarted members whose nodes have three heads can miss an attestation
+# M152: Restarted members whose nodes had three heads could miss an attestation
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It takes the place of the wrong index that [W3](W3.md) left.
+**Status.** Fixed. It took the place of the wrong index that [W3](W3.md) left, whose author found it.
 
-**How it showed.** No head has f + 1 votes, so the committee falls back on its target. That vote states whether the target's payload is present, and fewer than f + 1 members have heard so from their nodes. Nothing is slashable.
+**How it showed.** No head had f + 1 votes, so the committee fell back on its target. That vote states whether the target's payload is present, and fewer than f + 1 members had heard so from their nodes.
 
-**Cause.** A node announces a payload's status only while its block is the head. A member that started later, or that polls, does not know it, and no longer guesses.
+**Cause.** A node announces a payload's status only while its block is the head. A member that started later, or that polls, did not know it.
 
-**Lead.** Not tried: read the status from the bid in the target's child, whose parent hash shows it.
+**Fix.** Such a member reads it from its node's chain: the bid in the block's child names the payload that it builds on. If the node cannot say, the member still does not guess.
 
-**Tests.** Marked as expected to fail: `TestRestartedMembersWithThreeHeadsStillAttest`. `TestRestartedMembersDoNotDenyTheTargetsPayload` passes (both `internal/core/engine`).
+**Cost.** At least four requests for each such block: once after a start, and in each epoch for a member that polls.
+
+**Tests.** `TestRestartedMembersWithThreeHeadsStillAttest`, `TestRestartedMembersDoNotDenyTheTargetsPayload`, `TestPastBlocksShowWhatTheNodeSaidOfEachPayload`.

@@ -6,7 +6,7 @@
 
 **Cause.** The nodes heard the new recipient at the block deadline of the slot before. Prysm has ordered the payload by then.
 
-**Fix.** They hear it a slot earlier, for all but the proposer of the old epoch's last slot. A node knows one recipient for each validator, so one that proposes in both slots can still lose the second block.
+**Fix.** They hear it a slot earlier, for all but the proposer of the old epoch's last slot. That one's follows once its block is built: [M965](M965.md).
 
 **Cost.** One more request for each change of policy.
 

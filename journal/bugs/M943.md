@@ -1,6 +1,6 @@
 # M943: a stuck first node costs all attestations beside a healthy fallback
 
-**Status.** Open.
+**Status.** Fixed where both nodes run the same software, and open otherwise.
 
 **Found by.** A reading of the journal, which had it as an accepted cost.
 
@@ -8,6 +8,12 @@
 
 **Cause.** The first node decides the source and the target, since a node that rejects a bad chain looks just like a stuck one.
 
-**Fix.** Not tried. The node could be passed over if the fallback's head descends from its own, but so does a bad chain's.
+**Fix.** A fallback overrules it if both name the same builds of both clients in `/eth/v2/node/version`, since it would reject the same blocks. That was run only on the simulated chain.
 
-**Test.** `TestAHealthyFallbackMakesUpForAStuckFirstNode`.
+**Tried for the rest.** With the fallback always overruling, the marked test passes, and `TestASpareOnABadChainDoesNotOutvoteANodeThatRejectsIt` lands every vote for the rejected chain's target from the fourth slot on.
+In both, two first nodes are in sync at an old head, and the fallbacks and the two other members follow a chain that descends from it. So no rule that reads those answers passes both.
+A vote that helps to justify a bad chain can cost much of the stake, and this bug costs rewards until a person acts on its warning.
+
+**Cost.** Two requests in each slot while the nodes differ.
+
+**Test.** `TestOnlyAFallbackWithTheSameSoftwareOverrulesAStuckFirstNode`. Expected to fail: `TestAHealthyFallbackMakesUpForAStuckFirstNode`.

@@ -1,13 +1,13 @@
-# M965: with Prysm, a validator that proposes on both sides of a new fee recipient can lose the second block
+# M965: with Prysm, a validator that proposed on both sides of a new fee recipient could lose the second block
 
-**Status.** Open.
+**Status.** Fixed. The author of the fix for [M855](M855.md) found it, as what that fix left.
 
-**Found by.** The author of the fix for [M855](M855.md), as what that fix leaves.
+**How it showed.** The node kept the old recipient until the first block's deadline. Prysm orders the next payload as soon as it imports that block.
 
-**How it shows.** The node still has the old recipient a fifth of a slot after the first block was asked for.
+**Cause.** A node knows one recipient for each validator, and the first block needs the old one.
 
-**Cause.** A node knows one recipient for each validator, and the first block needs the old one until its deadline.
+**Fix.** It needs that only until the node has built it. The nodes hear the new recipient then, before the block is signed. A fixed moment would not do: with a block delay, the first block may be asked for later.
 
-**Fix.** Not tried.
+**Cost.** None.
 
-**Test.** `TestAProposerOfTwoSlotsHasItsNewFeeRecipientToldEarlyInTheFirst`, which is expected to fail.
+**Test.** `TestANodeHearsANewFeeRecipientAsSoonAsTheOldOnesLastBlockIsBuilt`, `TestAProposerOfTwoSlotsHasItsNewFeeRecipientToldEarlyInTheFirst`. It was not run on Prysm itself.

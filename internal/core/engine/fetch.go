@@ -165,6 +165,7 @@ func (e *Engine) takeAnswer(f *fetch, value duty.Value) {
 		// and we must then know the head before it.
 		e.heads.add(Head{Slot: min(e.head.Slot, data.Slot), Root: data.Head})
 	}
+	e.readUnheardPayloads(f.view, data)
 	e.lastData = data
 	e.recovery.HearSource(data)
 }

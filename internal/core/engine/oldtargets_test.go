@@ -11,7 +11,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // In an epoch's first slot, two honest nodes have the block and one lacks it. The liar leads the second round before
@@ -80,13 +79,15 @@ func TestAVoteForTheTargetGivesItsPayloadTheStatusOfMostNodes(t *testing.T) {
 
 // withThreeHeads runs a slot in which one member is dead, and the others' nodes have three heads.
 // So many of those have announced the target's payload. The others have said nothing of it, as after a restart.
-func withThreeHeads(t *testing.T, announced int) (_ duty.Attestation, landed bool) {
+// builtOn is what the nodes' past blocks show.
+func withThreeHeads(t *testing.T, announced int, builtOn map[duty.Root]bool) (_ duty.Attestation, landed bool) {
 	const s = firstSlot + 4
 	g := newGloasNetwork(t, 4, firstSlot-slotsPerEpoch)
 	g.runTo(s, -step)
 	g.kill(4)
 	for i, id := range []cluster.OperatorID{1, 2, 3} {
 		g.members[id].see(s, blockOf(s-duty.Slot(i)), blockOf(firstSlot))
+		g.members[id].builtOn = builtOn
 		if i < announced {
 			g.post(id, engine.PayloadStatus{Block: blockOf(firstSlot), Present: true})
 		}
@@ -99,16 +100,20 @@ func withThreeHeads(t *testing.T, announced int) (_ duty.Attestation, landed boo
 
 func TestRestartedMembersDoNotDenyTheTargetsPayload(t *testing.T) {
 	for announced := range 3 {
-		if vote, landed := withThreeHeads(t, announced); landed && vote.Index != 1 || announced == 2 && !landed {
+		if vote, landed := withThreeHeads(t, announced, nil); landed && vote.Index != 1 || announced == 2 && !landed {
 			t.Errorf("%d nodes announced the payload; landed: %v, with the index %d", announced, landed, vote.Index)
 		}
 	}
 }
 
 func TestRestartedMembersWithThreeHeadsStillAttest(t *testing.T) {
-	known.Bug(t, "M152", "the duty was missed")
-	if _, landed := withThreeHeads(t, 1); !landed {
-		t.Error("the duty was missed")
+	for announced := range 2 {
+		for index, present := range []bool{false, true} {
+			vote, landed := withThreeHeads(t, announced, map[duty.Root]bool{blockOf(firstSlot): present})
+			if !landed || vote.Index != uint64(index) {
+				t.Errorf("%d nodes announced the payload; landed: %v, with the index %d, want %d", announced, landed, vote.Index, index)
+			}
+		}
 	}
 }
 

@@ -30,6 +30,40 @@ func (e *Engine) onPayloadStatus(status PayloadStatus) {
 	}
 }
 
+type (
+	// ReadPayload asks whether the beacon node's chain, up to Slot, builds on a block's payload.
+	ReadPayload struct {
+		Block duty.Root
+		Slot  duty.Slot
+	}
+	// PayloadRead answers a ReadPayload.
+	PayloadRead struct {
+		Block   duty.Root
+		Present bool
+		Err     error
+	}
+)
+
+func (ReadPayload) isAction() {}
+func (PayloadRead) isEvent()  {}
+
+// readUnheardPayloads asks about the blocks that a vote can fall back on. A node announces a payload only while its block
+// is the head, so a member that has started since, or that polls, has not heard of it.
+func (e *Engine) readUnheardPayloads(view duty.View, data duty.Attestation) {
+	for _, block := range []duty.Root{data.Target.Root, view.Parent, view.BeforeParent} {
+		if _, known := e.payloadOf(block); view.SeparatePayload && !known && block != data.Head && block != (duty.Root{}) {
+			e.do(ReadPayload{block, data.Slot})
+		}
+	}
+}
+
+func (e *Engine) onPayloadRead(answer PayloadRead) {
+	if _, known := e.payloadOf(answer.Block); answer.Err == nil && !known {
+		e.onPayloadStatus(PayloadStatus{answer.Block, answer.Present})
+		e.advanceAll()
+	}
+}
+
 // payloadOf returns our node's latest word on a block's payload.
 func (e *Engine) payloadOf(block duty.Root) (present, known bool) {
 	i := slices.IndexFunc(e.payloads, func(s PayloadStatus) bool { return s.Block == block })

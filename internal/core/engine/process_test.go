@@ -210,6 +210,13 @@ func (p *process) CheckSync(ctx context.Context) error {
 	return err
 }
 
+func (p *process) BuildsOnPayload(_ context.Context, block duty.Root, _ duty.Slot) (bool, error) {
+	if present, kept := p.member.builtOn[block]; kept {
+		return present, nil
+	}
+	return false, errRefused
+}
+
 func (p *process) Fetch(_ context.Context, q duty.Query) (duty.Value, error) {
 	if p.member.nodeDown {
 		return nil, errRefused

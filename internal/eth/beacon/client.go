@@ -30,6 +30,9 @@ type Client struct {
 	izarKeys   atomic.Pointer[IzarKeys] // from KnowIzarKeys
 	changed    chan struct{}            // tells Follow of new validators
 
+	blockBuilt  chan struct{} // tells Follow that a node has given us a block
+	builtBefore atomic.Uint64 // the slot after the last such block
+
 	refused sync.Map // for each kind, the last duty for which Refused holds
 
 	heldIzarKey atomic.Pointer[func(tbls.PublicKey) *xmss.PublicKey] // from UseHeldIzarKeys
@@ -58,7 +61,7 @@ type Seams struct {
 // NewWith is New on another network and clock.
 func NewWith(seams Seams, addresses ...string) (*Client, error) {
 	c := &Client{changed: make(chan struct{}, 1), nodesChanged: make(chan struct{}, 1)}
-	c.seams, c.backInSync = seams, make(chan struct{}, 1)
+	c.seams, c.backInSync, c.blockBuilt = seams, make(chan struct{}, 1), make(chan struct{}, 1)
 	c.wall.Store(new(time.Now))
 	c.nodeList.Store(new([]*node))
 	if err := c.listNodes(addresses); err != nil {

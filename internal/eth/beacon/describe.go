@@ -84,6 +84,33 @@ func (n *node) identify(ctx context.Context) {
 	n.client(ctx)
 }
 
+// release names one build of a consensus or an execution client.
+type release struct{ Name, Version, Commit string }
+
+// runSameSoftware reports whether two nodes name the same builds of both their clients. A node that does not say runs others.
+func runSameSoftware(ctx context.Context, a, b *node) bool {
+	type stack struct {
+		Consensus release `json:"beacon_node"`
+		Execution release `json:"execution_client"`
+	}
+	// The vote waits meanwhile. A cancellation, unlike a deadline, does not count against the node's health.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(softwareTimeout/4, cancel).Stop()
+	nodes, stacks := [2]*node{a, b}, [2]stack{}
+	fanout.Over(len(nodes), len(nodes), func(i int) {
+		if said, err := callForData[stack](ctx, nodes[i], request{path: "/eth/v2/node/version"}); err == nil {
+			stacks[i] = said
+		}
+	})
+	return stacks[0] == stacks[1] && stacks[0].Consensus.isNamed() && stacks[0].Execution.isNamed()
+}
+
+// isNamed is false for a placeholder too, which has no commit or one of zeros.
+func (r release) isNamed() bool {
+	return r.Name != "" && r.Version != "" && strings.Trim(r.Commit, "0x") != ""
+}
+
 func clientOf(version string) string {
 	for _, client := range clients {
 		if strings.HasPrefix(strings.ToLower(version), client) {

@@ -30,10 +30,15 @@ func (c *Client) Fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 	if !q.Kind.Agreed() {
 		return nil, fmt.Errorf("a beacon node has no value for a %v", q.Kind)
 	}
+	fetch := c.fetch
 	if q.Builder && (duty.Fork{Name: q.Fork}).Rules().SeparatePayload {
-		return c.fetchWithBuilders(ctx, q)
+		fetch = c.fetchWithBuilders
 	}
-	return c.fetch(ctx, q)
+	value, err := fetch(ctx, q)
+	if err == nil && q.Kind == duty.KindProposal {
+		c.noteBlockBuilt(q.Slot)
+	}
+	return value, err
 }
 
 func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {

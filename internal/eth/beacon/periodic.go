@@ -76,24 +76,30 @@ func (h *health) notePreparation(err error) {
 	}
 }
 
-// nextBlockSlot returns the slot of the first block that is not yet past its deadline.
+func (c *Client) noteBlockBuilt(s duty.Slot) {
+	c.builtBefore.Store(uint64(s + 1))
+	wait.Signal(c.blockBuilt)
+}
+
+// nextBlockSlot returns the slot of the first block that is neither built nor past its deadline.
 func (f *follower) nextBlockSlot() duty.Slot {
 	now := f.now()
 	slot, begun := f.chain.SlotAt(now)
 	_, due := f.chain.Window(duty.KindProposal, slot)
-	if begun && !now.Before(due) {
+	if begun && (!now.Before(due) || f.client.builtBefore.Load() == uint64(slot+1)) {
 		slot++
 	}
 	return slot
 }
 
-// followPolicies has the fee recipients sent again when a policy changes: after the block deadline of each of the old
-// epoch's last two slots. roster.recipientEpochs says why.
+// followPolicies has the fee recipients sent again when a policy changes: in each of the old epoch's last two slots,
+// once its block is built or due. roster.recipientEpochs says why.
 func (f *follower) followPolicies(ctx context.Context) {
 	for next := f.nextBlockSlot(); ; {
 		_, due := f.chain.Window(duty.KindProposal, next)
 		select {
 		case <-time.After(min(due.Sub(f.now()), f.chain.UntilDue(f.now(), 1))): // the clock may be set meanwhile
+		case <-f.client.blockBuilt:
 		case <-ctx.Done():
 			return
 		}

@@ -82,9 +82,18 @@ func (c *Client) passedOver() *node {
 //
 // A node that rejects a bad chain shows only empty slots, and nothing tells it from a node that is stuck.
 // A vote for the fallback's target could help to justify that chain, so the first node keeps the last word.
+// It loses that only to a node with the very same software, which would reject the same blocks.
 func askForVote(ctx context.Context, c *Client, q question[duty.Value]) (duty.Value, error) {
 	first := c.passedOver()
-	value, err := ask(ctx, c, q)
+	type vote struct {
+		value duty.Value
+		from  *node
+	}
+	best, err := ask(ctx, c, func(ctx context.Context, n *node) (vote, error) {
+		value, err := q(ctx, n)
+		return vote{value, n}, err
+	})
+	value := best.value
 	if err != nil || first == nil {
 		return value, err
 	}
@@ -94,7 +103,7 @@ func askForVote(ctx context.Context, c *Client, q question[duty.Value]) (duty.Va
 	if err != nil {
 		return value, nil //nolint:nilerr // the first node has failed, which is what a fallback is for
 	}
-	dissents := !sameCheckpoints(value, firstValue)
+	dissents := !sameCheckpoints(value, firstValue) && !runSameSoftware(bounded, first, best.from)
 	first.update(func(h *health) { h.dissents = dissents })
 	if dissents {
 		return firstValue, nil

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // proposesTwice has validator 1 propose in the first slot of epoch 1 too.
@@ -23,11 +21,12 @@ func (n proposesTwice) RoundTrip(request *http.Request) (*http.Response, error) 
 
 // Prysm orders the next payload as soon as it has imported a slot's block.
 func TestAProposerOfTwoSlotsHasItsNewFeeRecipientToldEarlyInTheFirst(t *testing.T) {
-	known.Bug(t, "M965", `the node has the fee recipients map\[0:2 1:1\], want map\[0:2 1:2\]`)
 	several(t, 1, func(r *rig) {
 		r.branch = 7
 		n := preparedNode{r.fakeNode, recipients{}}
 		followThrough(r, proposesTwice{n}, 0, 1)
+		n.expect(7.19, recipients{0: 2, 1: 1}) // the first block may still be asked for
+		r.client.noteBlockBuilt(7)
 		n.expect(7.2, recipients{0: 2, 1: 2})
 	})
 }

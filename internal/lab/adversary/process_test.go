@@ -146,6 +146,10 @@ func (p *process) ReadClocks(context.Context) ([]beacon.ClockReading, error) {
 
 func (p *process) CheckSync(context.Context) error { return nil }
 
+func (p *process) BuildsOnPayload(context.Context, duty.Root, duty.Slot) (bool, error) {
+	return false, duty.ErrNoBlock
+}
+
 func (p *process) Fetch(_ context.Context, q duty.Query) (duty.Value, error) {
 	return p.network.valueFor(p.node, q), nil
 }

@@ -98,6 +98,11 @@ func (c *client) CheckSync(ctx context.Context) error {
 	return err
 }
 
+// BuildsOnPayload is that of a node that keeps no past blocks, which is the harder case for the members.
+func (c *client) BuildsOnPayload(context.Context, duty.Root, duty.Slot) (bool, error) {
+	return false, errNoAnswer
+}
+
 func (c *client) Fetch(_ context.Context, q duty.Query) (value duty.Value, err error) {
 	if !c.reach() {
 		return nil, errNoAnswer

@@ -126,6 +126,9 @@ func TestASpareOnABadChainDoesNotOutvoteANodeThatRejectsIt(t *testing.T) {
 	}
 	result := virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(14.9)
+		if landed := n.Landed(9, 14).Landed; landed > 5 {
+			n.T.Errorf("%d duties landed in five slots, want only their blocks", landed)
+		}
 		lines := strings.Join(n.Operator(3).Status().ConcernLines(), "\n")
 		if !strings.Contains(lines, "rejects the chain") || !strings.Contains(lines, "Only if it is stuck") {
 			n.T.Errorf("the status says:\n%s", lines)

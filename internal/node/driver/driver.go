@@ -150,6 +150,8 @@ func (d *Driver) perform(action engine.Action) {
 		d.readClocks()
 	case engine.CheckSync:
 		d.checkSync()
+	case engine.ReadPayload:
+		d.readPayload(a)
 	case engine.SavePlans:
 		d.writes.push(write{save: &a})
 	case engine.Sign:

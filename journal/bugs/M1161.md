@@ -1,0 +1,14 @@
+# M1161: a fallback that lies about a fork's date and its head costs duties in empty slots
+
+**Status.** Open. Found by a second reader of the clients. Case: U20.
+
+**How it shows.** Two members' fallbacks date Heze and claim a block in each slot, while the chain has none. From the fourth empty slot on, both sign under the false fork: 8 of 22 duties landed.
+
+**Cause.** A first node with no recent block counts as left behind by a fork that a fallback has crossed.
+
+**Tried.** Without that rule the marked test passes, and `TestAnUpgradedSpareCarriesItsOperatorIntoHeze` loses every duty after a true fork. A first node that was not upgraded gives the same answers as one on an empty chain.
+We keep the rule: a forgotten upgrade is common and lasts, while this takes a lying node and ends with the next block.
+
+**Not built.** The peers' word would not decide it. If over f members have such a fallback, their words confirm each other. If only first nodes count, a committee whose first nodes are all old never crosses.
+
+**Test.** `TestASparesFalseDateAndFalseHeadCostNothingInEmptySlots`, which is expected to fail.
