@@ -6,4 +6,6 @@
 
 **Why it stays.** If over f witnesses and a threshold of members are back from old disks, one honest member's word is all that is left of a real move. The pool sees the same in both cases, and to ignore that word could slash ([S181](S181.md)).
 
-**Test.** `TestOneLiarCannotHaveAKeyHaltedAtTheMigration`.
+[A model](../../model/chainlog/lookalikes.go) finds both histories, with no takeover in either, and with the chain's votes in view: the key's new holder need not be running yet. So a rule that asks for f + 1 handovers is safe only if at most f witnesses lose an entry, and [S530](S530.md) and [S503](S503.md) are cases in which more did.
+
+**Test.** Marked as expected to fail: `TestOneLiarCannotHaveAKeyHaltedAtTheMigration`. `TestWhatNoRuleOfTheMigrationCanTellApart` has the proof.

@@ -10,5 +10,9 @@
 |---|---|
 | Go by the witnesses alone | A member with a disk from before the migration cannot tell that there was one, nor can restored witnesses. That is [S26](S26.md) again |
 | Refuse to start with no node | It also stops those who upgrade one by one, whom their peers pass today |
+| Refuse to convert the vault with no node | The same, and members that upgrade together still stop until a person acts |
+| Go by the witnesses, if the key was in recent use | A vault and a log can be restored beside a current store, just after a handover |
 
-**Test.** `TestMembersThatUpgradeTogetherWithNoExecutionNodeSign`.
+No safe rule exists. [A model](../../model/chainlog/lookalikes.go) finds two histories that look the same to members with no node: an upgrade, and a restore after a move whose new members are down for the moment. With a node it tells them apart.
+
+**Test.** Marked as expected to fail: `TestMembersThatUpgradeTogetherWithNoExecutionNodeSign`. `TestWhatNoRuleOfTheMigrationCanTellApart` has the proof.
