@@ -132,12 +132,11 @@ func TestScriptAPoolWithATakeoverRestartsHalfUpgradedAndMigrates(t *testing.T) {
 	f.replaceAndStop()
 }
 
-// Dave is the only faulty member. Carol has not upgraded, and hears only witnesses that have not either.
+// Dave is the only faulty member. Carol has not upgraded, and needs the word of two witnesses that have.
 func TestScriptAPoolBearsARestartBesideADeadMemberBeforeItMigrates(t *testing.T) {
 	if !*longMigration {
 		t.Skip("skipped: `make migration` runs this")
 	}
-	known.Bug(t, "M180", `keys have not attested since the restart`)
 	second := released.Commits[1]
 	f := newFleet(t, second)
 	f.upgrade("alice", "bob")

@@ -1,6 +1,6 @@
 # M180: In a half-upgraded pool, one restart on the earlier release beside one faulty member stops a committee
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It breaks P4, P9 and P84 of [the promises](../evidence/promises.md).
+**Status.** Fixed where the witnesses hold keys. Open for those that hold none, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **What happens.** The earlier release is cleared after a start by 2f + 1 witnesses, or by 2f + 1 fellows that report a plan. An upgraded witness does not answer it.
 So once over f witnesses have upgraded, only the fellows are left. In a committee of four with one dead or lying member there are two, and the committee stops.
@@ -8,7 +8,12 @@ The dead member's return on the earlier release does not end that, since it is a
 
 [The eleventh check](../evidence/eleventh-check.md) has the runs.
 
-**Why it is not fixed.** An upgraded witness would have to vouch for the old log to a program that cannot see the chain. If that witness is restored, or its node lags, it would clear a former member after a move.
-It could answer only while its own fresh view shows an empty lane. That rule was not searched.
+**Fix.** An upgraded witness answers the pool's operators while it can rule out a hidden move. It has read the lane in this epoch or the last, no opening is there or announced, it has heard 2f + 1 witnesses since its start, and its disk shows its own keys in recent use.
+[The model](../../model/chainlog/standings.go) slashes without the reading, and without the recent use.
 
-**Tests.** Marked as expected to fail: `TestScriptAPoolBearsARestartBesideADeadMemberBeforeItMigrates` (`e2e`), which `make migration` runs.
+**What is left.** A witness with no key in use cannot show that its disk is no old image. Its word would let restored witnesses pass restored members, which is [S503](S503.md): the control `standsIdle`.
+
+**Cost.** None.
+
+**Tests.** `TestScriptAPoolBearsARestartBesideADeadMemberBeforeItMigrates`, with the real v0.2.0, which `make migration` runs. `TestAnUpgradedWitnessPassesOldMembersOnlyWhileNoMoveCanBeHidden`, and two mutants `standing-*`.
+Marked as expected to fail: `TestAnUpgradedWitnessWithNoSeatPassesOldMembers`.

@@ -23,7 +23,7 @@ Only the last option was built.
 | Only a witness that reads the lane gives its word | Two witnesses that upgrade with no node stop the committee |
 | **A lease, and an announcement before the opening** | Chosen. A healthy pool signs through its migration with no execution node at all |
 
-It assumes what the migration does: at most f witnesses lie, lose their files, or run an earlier release. A member that no longer serves the pool has no lease, and stops only once its key has lain idle.
+It assumes what the migration does: at most f witnesses lie, lose their files, or run an earlier release. The command of v0.3.0 announces nothing, so the witnesses then need their nodes. A member that no longer serves the pool has no lease, and stops only once its key has lain idle.
 
 **Cost.** In an unmigrated pool, a member stops planning if it has no execution node and also reaches fewer than 2f + 1 witnesses. With no node, a halt of one of its keys stops its other keys of that pool too.
 `pool apply` of an opening needs 2f + 1 witnesses. There is one new step, one file at the witnesses, and two optional fields.

@@ -161,6 +161,9 @@ var planted = map[string]string{
 	"forgetsRefusal":  "lease-forgets-a-refusal",
 	"trustsYoungLane": "lease-is-not-awaited",
 
+	"standsUnread": "standing-with-no-node",
+	"standsIdle":   "standing-from-an-old-disk",
+
 	"ownGuardianOnly":  "lineage-unread",
 	"anyLineage":       "lineage-left-out",
 	"skipsTakeovers":   "lineage-skips-takeovers",
@@ -182,7 +185,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, openings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, lineages{}} {
+	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, openings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, standings{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

@@ -177,6 +177,10 @@ func TestLeases(t *testing.T) {
 	})
 }
 
+func TestStandings(t *testing.T) {
+	expectAll(t, oldMembersReturn, map[standings]string{{standsUnread: true}: noOverlap, {standsIdle: true}: noOverlap})
+}
+
 func TestLineages(t *testing.T) {
 	expectAll(t, opensPastAThief, map[lineages]string{
 		{ownGuardianOnly: true}:  seesOpening,

@@ -7,8 +7,8 @@ import (
 )
 
 // The steps that read a pool's old log, for its migration. Anybody who knows the pool's id may ask them, with one question
-// in a request. Only an upgraded operator answers Ending, and it answers Standing only with a dead end. So no earlier
-// build takes it for a witness that can vote.
+// in a request. Only an upgraded operator answers Ending, and it answers Standing only to other operators. So no earlier
+// command takes it for a witness that can vote.
 var (
 	Standing = declare[None, poollog.Standing]("standing", maxWithEntries)
 	Ending   = declare[None, poollog.Ending]("ending", maxWithEntries)

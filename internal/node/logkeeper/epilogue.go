@@ -56,13 +56,6 @@ func (c call) deadEndFor() *poollog.Decided {
 	return nil
 }
 
-// standingAt answers keyapi.Standing with the head of a copy that has followed the dead end. The caller can never fetch
-// that far, so it takes this for no witness's word.
-func standingAt(deadEnd *poollog.Decided) func(keyapi.None) (poollog.Standing, error) {
-	head := poollog.Head{Takeover: deadEnd.Takeover().Number, Height: deadEnd.Height, Entry: deadEnd.Digest()}
-	return func(keyapi.None) (poollog.Standing, error) { return poollog.Standing{Head: head}, nil }
-}
-
 // takeOffer answers keyapi.OfferOldLog. It keeps the pages so far for the pool's own goroutine, which judges them.
 func (c call) takeOffer(page []poollog.Decided) (none keyapi.None, _ error) {
 	if !c.brief().lacksOldLog() || len(page) == 0 {

@@ -20,6 +20,8 @@ type oldLog struct {
 	head      poollog.Head
 	witnesses manifest.Committee
 	lock      *poollog.Lock // our own, from before our upgrade
+	// awaitsTakeover says that we hold the notice of a takeover that our copy lacks.
+	awaitsTakeover bool
 	// By height, from the definition's on: each entry's digest, and where it ends in the file.
 	digests poollog.Ancestry
 	ends    []int64
@@ -63,6 +65,7 @@ func (a *archive) begin(definition manifest.PoolDefinition, genesis uint32, end 
 	}
 	notes := a.readNotes()
 	old.head, old.witnesses, old.lock = log.Head(), log.Witnesses, notes.Ballot.Lock
+	old.awaitsTakeover = notes.Takeover != nil && notes.Takeover.Takeover != nil && notes.Takeover.Takeover.Number > log.Takeover
 	old.digests = old.digests[:log.Height+1]
 	return log.Begin(genesis, notes), old, cmp.Or(invalid, unread)
 }

@@ -1,0 +1,69 @@
+package released_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+// standsFor reports whether a witness tells Erin, who asks as v0.2.0 does at its start, that the old log ends in a head.
+func (h *history) standsFor(witness string, head poollog.Head) bool {
+	caller := h.pool.Caller()
+	caller.Key = h.keys[h.idsOf("erin")[0]]
+	conn, _, err := caller.Call(h.ctx, testpool.Must(operator.LoadRecord(h.Path(witness))))
+	h.must(err)
+	defer func() { _ = conn.Close() }()
+	result, err := keyapi.Standing.AskOne(conn, keyapi.None{}, time.Minute)
+	return err == nil && result.Err() == nil && result.Answer.Head == head
+}
+
+func TestAnUpgradedWitnessPassesOldMembersOnlyWhileNoMoveCanBeHidden(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		runUpgrade(t, 0, func(h *history) {
+			witnesses, head := committees[0][:3], h.oldLog().state.Head()
+			expect := func(want bool, when string) {
+				if time.Sleep(2 * epoch); h.standsFor("alice", head) != want {
+					h.Errorf("%s, the witness gives its word: %v", when, !want)
+				}
+			}
+			h.takeImages(witnesses...)
+			h.setNodes(witnesses, true, 0, 1)
+			h.start(witnesses...)
+			expect(true, "after its upgrade")
+			h.setNodes(witnesses, false, 1)
+			expect(false, "with no execution node")
+			h.setNodes(witnesses, true, 1)
+			expect(true, "with its node back")
+			h.restore(witnesses, true)
+			h.start(witnesses...)
+			expect(false, "on an old disk")
+			h.migrateAnyhow(false)
+			expect(false, "after the migration")
+		})
+	})
+}
+
+func TestAnUpgradedWitnessWithNoSeatPassesOldMembers(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M180", "a witness with no seat gives no word")
+	synctest.Test(t, func(t *testing.T) {
+		runUpgrade(t, 0, func(h *history) {
+			log := h.oldLog()
+			log.admitSecondCommittee()
+			log.order(poollog.Order{Witnesses: h.idsOf(committees[1]...)})
+			log.saveAt(everybody...)
+			h.setNodes(committees[1], true, 0, 1)
+			h.start(committees[1]...)
+			if time.Sleep(2 * epoch); !h.standsFor("frank", log.state.Head()) {
+				h.Error("a witness with no seat gives no word")
+			}
+		})
+	})
+}

@@ -1,0 +1,41 @@
+package chainlog
+
+// oldMembersReturn is the goal of standings. Its property is noOverlap.
+const oldMembersReturn = "goal: upgraded witnesses pass members on the old program"
+
+// standings is one key whose members run the old program, and ask upgraded witnesses at each start. Members and witnesses
+// each act as one, and can go back to disks that are over two epochs old. The zero value of each switch is the rule.
+type standings struct {
+	standsUnread bool // a witness answers although it has not read the lane lately
+	standsIdle   bool // it answers although its disk has lain idle
+}
+
+type standingState struct {
+	opened, moved    bool
+	logged           bool // the witnesses' copy of the old log has the move
+	knowsOpening     bool
+	hasNode, isIdle  bool // the witnesses
+	hasLimit, passed bool // the first members
+}
+
+func (standings) start() standingState { return standingState{} }
+
+func (m standings) steps(s standingState, take func(standingState, label)) {
+	step := stepsFrom(s, take)
+	step(func(s *standingState) { s.hasNode = !s.hasNode }, "the witnesses' nodes go, or come back")
+	step(func(s *standingState) { s.opened, s.knowsOpening = true, true }, "the pool migrates")
+	step(func(s *standingState) { s.opened = true }, "v0.3.0 migrates the pool, and announces nothing")
+	step(func(s *standingState) { s.logged, s.knowsOpening, s.isIdle = false, false, true }, "the witnesses are restored")
+	step(func(s *standingState) { s.hasLimit, s.passed = false, false }, "the members are restored")
+	if !s.moved {
+		step(func(s *standingState) { s.moved, s.hasLimit, s.logged = true, true, !s.opened }, "the key moves")
+	}
+	seesNoOpening := !s.knowsOpening && (s.hasNode && !s.opened || !s.hasNode && m.standsUnread)
+	if seesNoOpening && (!s.isIdle || m.standsIdle) {
+		step(func(s *standingState) { s.passed = !s.logged }, "the witnesses give their standing")
+	}
+}
+
+func (standings) broken(s standingState) []string {
+	return failing(map[string]bool{noOverlap: s.moved && s.passed && !s.hasLimit, oldMembersReturn: s.passed})
+}
