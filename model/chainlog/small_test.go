@@ -178,7 +178,11 @@ func TestLeases(t *testing.T) {
 }
 
 func TestStandings(t *testing.T) {
-	expectAll(t, oldMembersReturn, map[standings]string{{standsUnread: true}: noOverlap, {standsIdle: true}: noOverlap})
+	expectAll(t, oldMembersReturn, map[standings]string{
+		{standsUnread: true}: noOverlap,
+		{standsIdle: true}:   noOverlap,
+		{rescuesIdle: true}:  noUsurper,
+	})
 }
 
 func TestLineages(t *testing.T) {
