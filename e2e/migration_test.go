@@ -94,7 +94,7 @@ func TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded(t *testing.T) 
 	f.replaceAndStop()
 }
 
-// Half of the witnesses have upgraded when all lose their power, so the earlier release passes nobody.
+// Half of the witnesses have upgraded when all lose their power.
 func TestScriptAPoolWithATakeoverRestartsHalfUpgradedAndMigrates(t *testing.T) {
 	if !*longMigration {
 		t.Skip("skipped: `make migration` runs this")
