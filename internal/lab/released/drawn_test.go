@@ -287,7 +287,8 @@ func (h *history) migrateAnyhow(cutOff bool) {
 		choices.Accepted = append(choices.Accepted, v.PublicKey)
 	}
 	var sentIn duty.Epoch
-	if err := h.pool.Migrate(h.ctx, choices, vault.Light, func(*migration.OldLog) { sentIn = h.overview().Epoch }); err != nil {
+	err := h.pool.Migrate(h.ctx, choices, vault.Light, func(*migration.OldLog) { sentIn = h.overview().Epoch })
+	if err != nil && !h.pool.State().Opened { // a later step can fail too, such as the claims
 		h.tell("the migration is refused", err)
 		return
 	}

@@ -44,6 +44,11 @@ func TestFoldersThatAreUpgradedAtOnceSignBeforeTheMigration(t *testing.T) {
 				for _, name := range released.Operators {
 					r.startOperator(name)
 				}
+				// v0.1.0 plans with no start check, so also on an old image. Its pools must pass through v0.2.0, or else wait.
+				if commit == released.Commits[0] {
+					r.expectEveryKeyToAwaitTheMigration()
+					r.vouchForIdleFolders()
+				}
 				r.expectEveryKeyToSign("after the upgrade")
 			})
 		})
