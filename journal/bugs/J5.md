@@ -25,7 +25,7 @@ A machine that freezes fails them. They were not seen to fail otherwise, and to 
 
 `TestReplacingRescuesACommitteeWithAByzantineAndADeadMember` failed twice while other work overloaded its cores. In the failure that was read, at `dda54b49`, the handovers ran over the edge of its 4 s epoch, and the moved validators lost that epoch.
 On quieter cores the steps from the watermark to the certificates took 0.8 s of the 3 s that they have, against 0.9 s at `c99aaf23`, in one run each. The test is unchanged.
-Its other failure, "kept its old shares", was the product's: [L28](L28.md). The lost epoch is still open. It came again at `cc3e9ee2`, on two cores that three other scenarios and other work shared: the handovers were under way a second before the edge, and 11 eligible attestations were lost.
+Its other failure, "kept its old shares", was the product's: [L28](L28.md). The lost epoch is [M1163](M1163.md). It came again at `cc3e9ee2`, on two cores that three other scenarios and other work shared: the handovers were under way a second before the edge, and 11 eligible attestations were lost.
 
 `TestPoolServeAndStatus` failed once in `make scenarios`, at `aea889bf`: two of four operators reported no beacon node while the chain ran, on slots of one second. Their logs were not kept, so the cause is not proved.
 The new scripts ran beside it, and the load average reached 150 on 32 cores soon after. The scripts and the flood of calls now run after the other tests. No test has changed.

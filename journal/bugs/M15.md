@@ -15,4 +15,7 @@ The argument does not cover a move to a later slot. But a new draw moves about h
 
 **Lead.** `move-later`, by which a plan that was never used moves to a later slot, is safe in that search, and should win back about half of a reshuffle's loss. It was not built.
 
-**Tests.** Marked as expected to fail: `TestTheBriefsShareOfDutiesLands/reshuffle-early` (`internal/lab/virtual`), `TestASourceThatRisesInMidEpochCostsFewAttestations` (`internal/lab/virtual`).
+**The same cause fails `scenarios/bench/flood-and-old-disk.yaml`** in its worker form (case K3). In virtual time, 6 of 6 seeds failed, and none without its last bait. The flood plays no part.
+The nodes name an old source as an epoch begins, and the epoch before had no quorum. So no signature rules that source out, the members plan for it, and the true one then rises in mid-epoch.
+
+**Tests.** Marked as expected to fail: `TestAnOldSourceAsAnEpochBeginsCostsOnlyItsOwnSlots`, `TestTheBriefsShareOfDutiesLands/reshuffle-early` (`internal/lab/virtual`), `TestASourceThatRisesInMidEpochCostsFewAttestations` (`internal/lab/virtual`).

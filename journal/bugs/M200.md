@@ -12,6 +12,6 @@ And a liar's stream seemed to have room, so `timeForCopies` knew no limit, and t
 Of 16 draws each with 21 blobs, 7 members lost 3 at 20 Mbit/s and 1 at 50, and now lose none. `BenchmarkLargeBlocks` loses as many beside other liars as before.
 
 **Open.** 4 members at 10 Mbit/s lose 1 of 16, as before this change. The liar seems to hold each bulk, so nobody declares a shortfall, and it leads at the last call: what [M4](M4.md) leaves.
-A receipt that proved the piece was read would close that, and cost a hash of every piece. Liars that pace their false receipts can also still raise the speed; that was not run.
+A receipt that proved the piece was read would close that, and cost a hash of every piece. It cannot help while v0.3.0's receipts count, since a liar would send those. Liars that pace their false receipts can also still raise the speed; that was not run.
 
 The tests are in `internal/core/engine/blindreceipts_test.go`.

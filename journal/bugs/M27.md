@@ -18,6 +18,9 @@ No timer gains more than 0.1 s for each leader, since proposal, Prepares and rou
 For 13 members and round trips of 200 ms that is 1.6 s, so a block that is built after 2.4 s of 4 can be lost whatever the timers are. Ours lose it from 2.0 s.
 The 0.4 s between, in which the marked test lies, are the margins for a member's work and a link's jitter. Without them, an honest leader that is a millisecond late would be deposed in every proposal.
 
+**Tried.** A shortest turn of 2 hops and 40 ms, in place of 2.25 hops and 80 ms, passes the marked test and breaks no other of the engine.
+But it costs blocks with no faulty member. In 36 such runs, with up to 40, 80 or 120 ms of jitter on each frame, 20 honest first leaders were deposed and 4 blocks were lost. Today none is. So it was left out.
+
 **Lead.** Not tried: remember a leader whose turn ran out, and pass it over next time, as one that was caught lying is. An honest leader on a cold link must not get that mark for long. It would not save the first block, which is the marked test's.
 
 **Tests.** Marked as expected to fail: `TestFourStallingLeadersLeaveTheFifthItsTimeAfterALongBuild` (`internal/core/engine`).

@@ -23,6 +23,8 @@ The advice is in the frame's digest, which was zero there and which earlier buil
 **What is left.** The first votes and the round change take a hop each. A silent leader costs at least 2.5 more, and the fallback then takes 5. With two such leaders that is 12 hops: 2.4 s at 200 ms, and 2 s remain after the wait.
 So no timer lands those orders. The others are lost because a round's timer is shorter than the fallback's three hops of votes.
 Tried: a hop more for those votes. Committees of 7 then missed 6 of 48 at 200 ms, against 23, but committees of 4 missed 16, against 8, so it was left out. Shorter turns for silent leaders gained nothing.
+Tried too: that hop only in committees of 7 or more, and only once f + 1 have voted in the round. Of 36 hard orders, 0 missed at 140 ms against 9, and 20 at 200 ms against 32.
+But liars earn the hop by proposing to all members but one. Four cases of `TestTwoLyingLeadersOfSevenCannotUseUpTheSlotOnFarLinks` then missed, and they need only two heads, in any slot. So it was left out.
 
 **Tests.** `TestTheFallbackIsFoundBehindLeadersThatLagOrLieOnFarLinks` and `TestEveryHonestLeaderLandsTheFallbackOnFarLinks` (`internal/core/engine`). Marked as expected to fail: `TestTheFallbackIsFoundBehindTwoLiarsWithRoundTripsOf400ms` and `TestTheFallbackIsFoundBeforeTwoLiarsOnFarLinks`.
 

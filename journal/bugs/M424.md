@@ -6,4 +6,6 @@
 
 **Why it stays.** The draft's gossip takes no preferences for that epoch, and the request for a block names no recipient. To sign a block that pays another address would let any leader take the fees.
 
+**Tried.** The members signed preferences for that epoch all the same, for their own nodes. The simulated nodes apply the draft's rules, and refused them with status 400. Still 4 of 8 blocks landed.
+
 **Test.** `TestBlocksOfIzarsFirstEpochLandOnNodesThatIgnorePreparations`.

@@ -84,7 +84,7 @@ One liar can bring that about in every slot. We did not measure its CPU.
 **Our wrong guesses.** We suspected the waits that share an fsync and a submission, and the collector's wait. In the traces, the time was lost before the decision.
 We also tried a short wait for the proposal in every round after the (f + 1)th. With a first form of 1 and 2, that failed 20 of 124 quick runs: it cut off the one honest leader that was left.
 
-**Still open.** Liars can start one member's timer early, with early round changes. On these links an honest leader has under a hop to spare for that.
+**Still open.** Liars can start one member's timer early, with early round changes. On these links an honest leader has under a hop to spare for that: [M1162](../bugs/M1162.md).
 
 ## Measuring round trips
 

@@ -70,9 +70,9 @@ func TestASparesFalseDateAndFalseHeadCostNothingInEmptySlots(t *testing.T) {
 	virtual.Run(t, options, func(n *virtual.Network) { n.ExpectAllLanded(0, 11) })
 }
 
-// As the last epoch begins, every node names other slots and an older source for two slots. The epoch before had no
+// As the last epoch begins, every node names an older source for two slots. The epoch before had no
 // quorum, so no signature rules that source out. This is what fails scenarios/bench/flood-and-old-disk.yaml.
-func TestFalseDutiesAsAnEpochBeginsCostOnlyTheirOwnSlots(t *testing.T) {
+func TestAnOldSourceAsAnEpochBeginsCostsOnlyItsOwnSlots(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "M15", `duties of slots 19 to 22 landed, want all`)
 	const scenario = `{validators: 24, slots: 24, slots_per_epoch: 8, proposal_share: 0, events: [

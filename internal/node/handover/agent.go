@@ -72,10 +72,11 @@ type Agent struct {
 	switches map[switchName]*openSwitch // in memory only: after a restart the other parties tell us again
 
 	// Only Run uses these.
-	scanned map[manifest.Digest]weak.Pointer[poolstate.State]
-	askers  map[party]*asker
-	pace    pace
-	mayLead bool // what hasTimeToLead has last said
+	scanned  map[manifest.Digest]weak.Pointer[poolstate.State]
+	askers   map[party]*asker
+	pace     pace
+	mayLead  bool       // what hasTimeToLead has last said
+	putOffTo duty.Epoch // the epoch after the last one in which we have put a handover off
 }
 
 // New returns an Agent, which does nothing until Run is called.

@@ -76,6 +76,7 @@ func (a *Agent) checkParties(c *sharedb.Contents, s *openSwitch, now duty.Epoch)
 	}
 	// We check no proof of a switch that we put off, so only proofs that have not come say more.
 	if a.putsOff(c, s) && (s.isStop() || s.followed || len(s.round.unchecked) >= s.lackingProofs()) {
+		a.putOffTo = now + 1
 		return errors.New("its members have too many handovers for this epoch, so it waits for the next")
 	}
 	if err := a.checkSuccessors(s); err != nil {

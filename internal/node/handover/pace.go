@@ -38,6 +38,7 @@ func (p *pace) noteCertified(r *round) {
 
 // hasTimeToLead reports whether a handover that we begin now would end well within the epoch.
 // In the epoch's first half it always says so, so that neither a liar nor a stuck key holds up the others for good.
+// With no wait measured it says so only then, unless we have put a handover off in the epoch before.
 func (a *Agent) hasTimeToLead(now duty.Epoch) bool {
 	const waitsToFit = 3 // a new share also needs its plan before the epoch begins
 	if !a.manyDue(now) {
@@ -53,7 +54,11 @@ func (a *Agent) hasTimeToLead(now duty.Epoch) bool {
 	}
 	a.mu.Unlock()
 	chain := a.Host.Chain()
-	return a.leftOf(now) >= min(waitsToFit*longest, time.Duration(chain.SlotsPerEpoch)*chain.SlotLength/2)
+	half := time.Duration(chain.SlotsPerEpoch) * chain.SlotLength / 2
+	if longest == 0 && a.putOffTo != now {
+		return a.leftOf(now) >= half
+	}
+	return a.leftOf(now) >= min(waitsToFit*longest, half)
 }
 
 // putsOff reports whether a switch waits for the next epoch, since no member has a limit at stake. The caller holds the lock.
