@@ -1,13 +1,13 @@
-# W966: a healthy beacon node is blamed for a contribution that dead peers have cost
+# W966: a healthy beacon node was blamed for having no votes to add up
 
-**Status.** Open.
+**Status.** Fixed. Found by the author of the fix for [W820](W820.md).
 
-**Found by.** The author of the fix for [W820](W820.md), as what that fix leaves.
+**How it showed.** In a run with three of four members dead, some misses counted as `beacon_node`.
 
-**How it shows.** With three of four members dead, a miss counts as `beacon_node`.
+**Cause.** A node's 404 for a sum counted as its failure. The dead peers were a wrong guess, which is why giving the miss its slot's other reason had changed nothing. All 100 such misses of the four operators lay before the first measured slot, where the simulated chain gives sync duties and keeps no votes.
 
-**Cause.** The node has no votes to put into the contribution, and that counts as the node's failure.
+**Fix.** Such a miss has its own reason, `no_votes`, which blames no machine.
 
-**Fix.** Giving it the reason of the slot's other misses changed nothing.
+**Cost.** One more value of the metrics' label `reason`.
 
-**Test.** `TestAnOperatorWhosePeersAreDeadBlamesNoBeaconNode`, which is expected to fail.
+**Test.** `TestAnOperatorWhosePeersAreDeadBlamesNoBeaconNode`.

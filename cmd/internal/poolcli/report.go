@@ -107,6 +107,11 @@ func (r *reportOptions) run(ctx context.Context, p openPool) error {
 		}
 	}
 	for _, b := range report.Unpaid {
+		if b.UnprovenGwei > 0 {
+			p.cmd.PrintErrf("WARNING: validator %d's fee recipient got %d gwei that may be pay for the block of slot %d. "+
+				"Nothing proves that, so they are not counted.\n", b.Index, b.UnprovenGwei, b.Slot)
+			continue
+		}
 		p.cmd.PrintErrf("WARNING: validator %d's block of slot %d paid %v, and shows no payment to its fee recipient. It counts as nothing.\n",
 			b.Index, b.Slot, b.Paid)
 	}

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -35,6 +38,14 @@ func (c *Client) Pasts() (all []Past) {
 		all = append(all, Past{c, n})
 	}
 	return all
+}
+
+// Name tells the node from the client's others, also across restarts. It shows no secret.
+func (p Past) Name() string {
+	if _, path, hasPath := strings.Cut(p.node.base, p.node.name+"/"); hasPath {
+		return fmt.Sprintf("%s/%.2x", p.node.name, sha256.Sum256([]byte(path)))
+	}
+	return p.node.name
 }
 
 // Extent returns the slot of the node's head, and the epoch of its finalised checkpoint.
@@ -70,12 +81,22 @@ func (p Past) finalized(ctx context.Context, state string) (duty.Epoch, error) {
 	return checkpoints.Finalized.Epoch, nil
 }
 
+// AtHead stands for the slot of a node's head, in Accounts and Validators.
+const AtHead = ^duty.Slot(0)
+
+func stateID(slot duty.Slot) string {
+	if slot == AtHead {
+		return headID
+	}
+	return fmt.Sprint(slot)
+}
+
 // Accounts returns some validators' entries in the state of a slot. Both lists are in order of index.
 // The chain gives indices out in that order, so a state can lack only the last ones.
 func (p Past) Accounts(ctx context.Context, slot duty.Slot, indices []duty.ValidatorIndex) ([]Account, error) {
 	all := make([]Account, 0, len(indices))
 	for chunk := range slices.Chunk(indices, accountsAtOnce) {
-		accounts, err := recall[[]Account](ctx, p, accountsRequest(fmt.Sprint(slot), object{"ids": numbers(chunk)}, len(chunk)))
+		accounts, err := recall[[]Account](ctx, p, accountsRequest(stateID(slot), object{"ids": numbers(chunk)}, len(chunk)))
 		if err != nil {
 			return nil, err
 		}
@@ -97,7 +118,7 @@ func (p Past) Validators(ctx context.Context, slot duty.Slot, keys []tbls.Public
 	}
 	known := map[tbls.PublicKey]ValidatorState{}
 	for chunk := range slices.Chunk(keys, idsAtOnce) {
-		found, err := p.client.lookUpAt(ctx, p.node, fmt.Sprint(slot), chunk, nil)
+		found, err := p.client.lookUpAt(ctx, p.node, stateID(slot), chunk, nil)
 		if err != nil {
 			return nil, markNoHistory(err)
 		}
@@ -135,6 +156,15 @@ func (p Past) Proposers(ctx context.Context, epoch duty.Epoch) (map[duty.Slot]du
 	}
 	if !errors.Is(err, ErrNoHistory) || !chain.RulesIn(epoch).ProposerLookahead {
 		return proposers, err
+	}
+	return p.ProposersInState(ctx, epoch)
+}
+
+// ProposersInState is Proposers by the epoch's state, which has them since Fulu.
+func (p Past) ProposersInState(ctx context.Context, epoch duty.Epoch) (map[duty.Slot]duty.ValidatorIndex, error) {
+	chain, proposers := p.Chain(), map[duty.Slot]duty.ValidatorIndex{}
+	if !chain.RulesIn(epoch).ProposerLookahead {
+		return nil, ErrNoHistory
 	}
 	first := chain.FirstSlot(epoch)
 	r := request{path: fmt.Sprintf("/eth/v1/beacon/states/%d/proposer_lookahead", first)}
@@ -233,12 +263,66 @@ func (p Past) BlockReward(ctx context.Context, block Header, most int64) (int64,
 }
 
 // Rewards is Client.Rewards for validators that the state lists. A node may leave out those that were not active.
-func (p Past) Rewards(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) ([]Reward, error) {
+// The ideals are what a perfect vote has earned, for each effective balance.
+func (p Past) Rewards(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (earned, ideals []Reward, _ error) {
 	if len(indices) == 0 {
-		return nil, nil // an empty list would ask for every validator of the chain
+		return nil, nil, nil // an empty list would ask for every validator of the chain
 	}
-	answer, err := recall[rewardList](ctx, p, rewardsRequest(epoch, indices))
-	return answer.Total, err
+	answer, err := recall[struct {
+		Total []struct {
+			Reward
+			Head *int64 `json:"head,string"` // zero is a usual value
+		} `json:"total_rewards"`
+		Ideals json.RawMessage `json:"ideal_rewards"`
+	}](ctx, p, rewardsRequest(epoch, indices))
+	if json.Unmarshal(answer.Ideals, &ideals) != nil {
+		ideals = nil // no amount depends on them
+	}
+	for _, entry := range answer.Total {
+		if entry.Head == nil {
+			return nil, nil, fmt.Errorf("beacon node %s: the rewards of validator %d lack a part", p.node.name, entry.Index)
+		}
+		entry.Reward.Head = *entry.Head
+		earned = append(earned, entry.Reward)
+	}
+	return earned, ideals, err
+}
+
+// Attesters returns, in order, those of some validators that owed an attestation in an epoch.
+func (p Past) Attesters(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (attesters []duty.ValidatorIndex, _ error) {
+	path := dutySource{chain: p.Chain()}.pathOf(listID{duty.KindAttestation, epoch})
+	for chunk := range slices.Chunk(indices, accountsAtOnce) {
+		r := request{path: path, body: encode(numbers(chunk)), limit: maxAnswer + maxAccountBytes*int64(len(chunk))}
+		duties, err := recall[[]assignment](ctx, p, r)
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range duties {
+			attesters = append(attesters, d.Validator)
+		}
+	}
+	slices.Sort(attesters)
+	return attesters, nil
+}
+
+// BidWeights returns, for each slot of an epoch, the stake that had attested to its block when the chain decided whether
+// to pay its bid. It returns nil if the node does not tell, since not every client has that endpoint.
+func (p Past) BidWeights(ctx context.Context, epoch duty.Epoch) (weights []uint64, _ error) {
+	chain := p.Chain()
+	r := request{path: fmt.Sprintf("/eth/v1/beacon/states/%d/builder_pending_payments", chain.FirstSlot(epoch+2)-1)}
+	payments, err := callForData[[]struct {
+		Weight uint64 `json:"weight,string"`
+	}](ctx, p.node, r)
+	if _, refused := errors.AsType[*refusal](err); err != nil && (!refused || refusedWith(err, http.StatusServiceUnavailable)) {
+		return nil, err
+	}
+	if uint64(len(payments)) != 2*chain.SlotsPerEpoch { // of the epoch before the state's, and then of its own
+		return nil, nil
+	}
+	for _, payment := range payments[:chain.SlotsPerEpoch] {
+		weights = append(weights, payment.Weight)
+	}
+	return weights, nil
 }
 
 // recall is callForData for something that the chain is known to have.

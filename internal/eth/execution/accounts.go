@@ -67,8 +67,12 @@ func (c *Client) quantity(ctx context.Context, method string, params ...any) (ui
 
 // Balance returns an account's wei.
 func (c *Client) Balance(ctx context.Context, account duty.Address) (*big.Int, error) {
+	return c.balance(ctx, account, "latest")
+}
+
+func (c *Client) balance(ctx context.Context, account duty.Address, block any) (*big.Int, error) {
 	var text string
-	if err := c.call(ctx, &text, "eth_getBalance", account, "latest"); err != nil {
+	if err := c.call(ctx, &text, "eth_getBalance", account, block); err != nil {
 		return nil, err
 	}
 	if wei, ok := parseWei(text); ok {

@@ -22,6 +22,7 @@ var ErrNoHistory = errors.New("it lacks that part of the chain's history")
 type Payload struct {
 	Number       Quantity
 	Hash         duty.Root
+	Parent       duty.Root     `json:"parentHash"`
 	Time         Quantity      `json:"timestamp"`
 	BaseFee      *Quantity     `json:"baseFeePerGas"`
 	Coinbase     *duty.Address `json:"miner"` // takes the priority fees
@@ -96,21 +97,38 @@ func (c *Client) Outcomes(ctx context.Context, p *Payload) (outcomes []Outcome, 
 	return outcomes, nil
 }
 
-// Sent returns the wei that one of a block's transactions carries.
-func (c *Client) Sent(ctx context.Context, p *Payload, position int) (*big.Int, error) {
+// Cargo is what a transaction carries.
+type Cargo struct {
+	Wei   *big.Int
+	Input []byte
+}
+
+// Sent returns what one of a block's transactions carries.
+func (c *Client) Sent(ctx context.Context, p *Payload, position int) (Cargo, error) {
 	const method = "eth_getTransactionByBlockHashAndIndex"
 	var transaction struct {
 		Hash  duty.Root
 		Value string
+		Input Data
 	}
 	if err := c.recall(ctx, &transaction, method, p.Hash, Quantity(position)); err != nil {
-		return nil, err
+		return Cargo{}, err
 	}
 	wei, ok := parseWei(transaction.Value)
 	if !ok || transaction.Hash != p.Transactions[position] {
-		return nil, c.failed(method, errors.New("the answer is another transaction, or has no value"))
+		return Cargo{}, c.failed(method, errors.New("the answer is another transaction, or has no value"))
 	}
-	return wei, nil
+	return Cargo{wei, transaction.Input}, nil
+}
+
+// BalanceAfter returns an account's wei after a block. Each client has its own words for a state that it has dropped,
+// so any refusal is ErrNoHistory.
+func (c *Client) BalanceAfter(ctx context.Context, block duty.Root, account duty.Address) (*big.Int, error) {
+	wei, err := c.balance(ctx, account, map[string]any{"blockHash": block})
+	if _, refused := errors.AsType[*Refusal](err); refused || errors.Is(err, errEmpty) {
+		return nil, fmt.Errorf("%w: %w", err, ErrNoHistory)
+	}
+	return wei, err
 }
 
 // recall is call for something that the chain is known to have.

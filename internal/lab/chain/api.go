@@ -73,6 +73,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 
 		"GET /eth/v1/beacon/states/{state}/pending_partial_withdrawals": s.pendingWithdrawals,
 		"GET /eth/v1/beacon/states/{state}/pending_consolidations":      s.pendingConsolidations,
+		"GET /eth/v1/beacon/states/{state}/proposer_lookahead":          s.proposerLookahead,
 	}
 }
 

@@ -104,6 +104,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(200, nil, "GET /eth/v1/beacon/states/head/fork")
 	try(200, nil, "GET /eth/v1/beacon/states/head/pending_consolidations")
 	try(200, nil, "GET /eth/v1/beacon/states/head/pending_partial_withdrawals")
+	try(404, nil, "GET /eth/v1/beacon/states/99999/proposer_lookahead")
 	try(406, nil, "GET /eth/v2/debug/beacon/states/head")
 	try(400, nil, "GET /eth/v1/validator/attestation_data?slot=x")
 	try(404, nil, "GET /eth/v1/beacon/states/head/validators/99")

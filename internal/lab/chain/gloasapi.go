@@ -29,7 +29,7 @@ func (s *server) gloasRoutes() map[string]func(*call) error {
 		"POST /eth/v1/beacon/execution_payload_envelopes":                  s.repeatable(s.submitEnvelope, envelopeAgain),
 		"GET /eth/v1/beacon/execution_payload_envelopes/{block}":           s.importedEnvelope,
 		"POST /eth/v1/beacon/states/{state}/builders":                      s.listBuilders,
-		"GET /eth/v1/beacon/states/{state}/builder_pending_payments":       s.noDebts,
+		"GET /eth/v1/beacon/states/{state}/builder_pending_payments":       s.pendingPayments,
 		"GET /eth/v1/beacon/states/{state}/builder_pending_withdrawals":    s.noDebts,
 		"POST /eth/v1/validator/builder_preferences":                       s.tellBuilders,
 	}

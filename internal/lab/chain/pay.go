@@ -38,12 +38,24 @@ type votePay struct {
 
 func (p votePay) sum() int64 { return p.source + p.target + p.head + p.inactivity }
 
+func (w *World) leakedEpochs(epoch duty.Epoch) int64 {
+	return max(int64(epoch)-int64(w.Source(w.Source(epoch+2)))-epochsToLeak, 0)
+}
+
+// idealPay returns what a perfect attestation of an epoch earns.
+func (w *World) idealPay(epoch duty.Epoch, effectiveGwei uint64) votePay {
+	if w.leakedEpochs(epoch) > 0 {
+		return votePay{}
+	}
+	bonus, ether := w.random("rewards", uint64(epoch)).Int64N(8), int64(effectiveGwei/gweiPerEther)
+	return votePay{source: (sourceReward + bonus) * ether, target: (targetReward + bonus) * ether, head: (headReward + bonus) * ether}
+}
+
 // votePayer returns what each validator's attestation of an epoch earns.
 func (s *server) votePayer(epoch duty.Epoch) func(duty.ValidatorIndex) votePay {
 	w := s.world
 	s.awaitJudged(w.firstSlotOf(epoch+1) - 1)
-	leaked := max(int64(epoch)-int64(w.Source(w.Source(epoch+2)))-epochsToLeak, 0)
-	bonus := w.random("rewards", uint64(epoch)).Int64N(8)
+	leaked, ideal := w.leakedEpochs(epoch), w.idealPay(epoch, gweiPerEther)
 	heads := map[duty.Slot]duty.Root{}
 	for slot := w.firstSlotOf(epoch); slot < w.firstSlotOf(epoch+1); slot++ {
 		heads[slot] = w.Head(slot)
@@ -57,9 +69,6 @@ func (s *server) votePayer(epoch duty.Epoch) func(duty.ValidatorIndex) votePay {
 		ether := int64(s.effectiveBalance(v, epoch) / gweiPerEther)
 		pay := votePay{due: active && !s.slashedBy(v, epoch), source: -sourceReward * ether, target: -targetReward * ether}
 		pay.inactivity = -inactivityPenalty * leaked * ether
-		if leaked > 0 {
-			ether = 0
-		}
 		vote, landed := s.landed.vote(v, epoch)
 		if !landed && s.registry.hasDoppelganger(v, epoch) {
 			vote.Slot, landed = w.firstSlotOf(epoch), true
@@ -68,11 +77,11 @@ func (s *server) votePayer(epoch duty.Epoch) func(duty.ValidatorIndex) votePay {
 		if pay.included = landed && !slashed; !pay.included {
 			return pay
 		}
-		if pay.source = (sourceReward + bonus) * ether; vote.Target.Root != heads[w.firstSlotOf(epoch)] {
+		if pay.source = ideal.source * ether; vote.Target.Root != heads[w.firstSlotOf(epoch)] {
 			return pay
 		}
-		if pay.target, pay.inactivity = (targetReward+bonus)*ether, 0; vote.Head == heads[vote.Slot] {
-			pay.head = (headReward + bonus) * ether
+		if pay.target, pay.inactivity = ideal.target*ether, 0; vote.Head == heads[vote.Slot] {
+			pay.head = ideal.head * ether
 		}
 		return pay
 	}

@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -39,6 +40,7 @@ func (s *server) attestationRewards(c *call) error {
 	}
 	lastBlock := s.world.canonicalAt(s.world.firstSlotOf(epoch+2) - 1).slot
 	rewards, payOf := make([]object, len(validators)), s.votePayer(epoch)
+	ideals := map[uint64]object{}
 	for i, v := range validators {
 		if v >= s.registry.size() {
 			return badRequest(fmt.Errorf("there is no validator %d", v))
@@ -47,12 +49,45 @@ func (s *server) attestationRewards(c *call) error {
 		if pay.included && s.hasDiverged(c.view, lastBlock) {
 			pay = votePay{source: -pay.source, target: -pay.target}
 		}
+		if effective := s.effectiveBalance(v, epoch); ideals[effective] == nil {
+			ideal := s.world.idealPay(epoch, effective)
+			ideals[effective] = object{
+				"effective_balance": fmt.Sprint(effective), "inactivity": "0",
+				"source": fmt.Sprint(ideal.source), "target": fmt.Sprint(ideal.target), "head": fmt.Sprint(ideal.head),
+			}
+		}
 		rewards[i] = object{
 			"validator_index": fmt.Sprint(v), "inactivity": fmt.Sprint(pay.inactivity),
 			"source": fmt.Sprint(pay.source), "target": fmt.Sprint(pay.target), "head": fmt.Sprint(pay.head),
 		}
 	}
-	return c.sendState(object{"ideal_rewards": []object{}, "total_rewards": rewards})
+	inOrder := []object{}
+	for _, effective := range slices.Sorted(maps.Keys(ideals)) {
+		inOrder = append(inOrder, ideals[effective])
+	}
+	return c.sendState(object{"ideal_rewards": inOrder, "total_rewards": rewards})
+}
+
+// pendingPayments gives only the weights of a past state, for the slots of its epoch and of the epoch before.
+func (s *server) pendingPayments(c *call) error {
+	const quorum = 600_000 * gweiPerEther
+	w := s.world
+	slot, named := c.stateSlot()
+	if !named {
+		return s.noDebts(c)
+	}
+	if !w.underGloas(slot) {
+		return errBeforeGloas
+	}
+	var payments []object
+	for of := w.firstSlotOf(w.epochOf(slot) - 1); of < w.firstSlotOf(w.epochOf(slot)+1); of++ {
+		weight := w.random("weight", uint64(of)).Uint64N(quorum / 2)
+		if w.hasQuorum(of) {
+			weight += quorum
+		}
+		payments = append(payments, object{"weight": fmt.Sprint(weight)})
+	}
+	return c.sendState(payments)
 }
 
 // rewardedBlock returns the block that a request names, if the node has the state before it.
@@ -101,4 +136,24 @@ func (s *server) syncRewards(c *call) error {
 		}
 	}
 	return c.sendBlock(b, rewards)
+}
+
+// proposerLookahead gives the proposers of a past state's epoch and the next. Only a chain without own_blocks has them,
+// since nothing else there shows a missed block. The others stand for the nodes that lack it.
+func (s *server) proposerLookahead(c *call) error {
+	w := s.world
+	slot, named := c.stateSlot()
+	if !named || s.Plan.OwnBlocks {
+		return errNoState
+	}
+	var proposers []string
+	for of := w.firstSlotOf(w.epochOf(slot)); of < w.firstSlotOf(w.epochOf(slot)+2); of++ {
+		proposal, ours := w.proposal(of, w.Start(of))
+		if !ours {
+			proposal.Validator = firstStranger
+		}
+		proposers = append(proposers, fmt.Sprint(proposal.Validator))
+	}
+	c.Header().Set(versionHeader, s.forkName(slot))
+	return sendJSON(c, object{"version": s.forkName(slot), "execution_optimistic": c.view.optimistic(), "finalized": false, "data": proposers})
 }

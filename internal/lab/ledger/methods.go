@@ -240,11 +240,15 @@ func getCode(r *request) (any, error) {
 
 func getBalance(r *request) (any, error) {
 	var address duty.Address
-	b, _, err := r.readAtBlock(&address)
+	b, name, err := r.readAtBlock(&address)
 	if err != nil {
 		return nil, err
 	}
-	return fmt.Sprintf("%#x", r.ledger.balance(address, b.state)), nil
+	wei := r.ledger.balance(address, b.state)
+	if string(name) == b.hash.String() {
+		wei = r.withTraffic(wei, address, b)
+	}
+	return fmt.Sprintf("%#x", wei), nil
 }
 
 func getTransactionCount(r *request) (any, error) {

@@ -10,7 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 )
 
-// Traffic is what a block holds besides the transactions that were sent to the ledger. It changes no state.
+// Traffic is what a block holds besides the transactions that were sent to the ledger. It changes no state, and
+// shows in a balance only if that is asked for by a block's hash, as the accounts do.
 type Traffic struct {
 	Coinbase    duty.Address
 	Transfers   []Transfer // they come last
@@ -68,6 +69,35 @@ func (t Traffic) after(b *block) (all []entry) {
 		all = append(all, entry{receipt{sent, outcome{gas: transfer.Gas}, b.baseFee + transfer.Tip}, transfer.Wei})
 	}
 	return all
+}
+
+// withTraffic adds to a balance the fees, transfers and withdrawals of all blocks up to one.
+func (r *request) withTraffic(balance *big.Int, account duty.Address, last *block) *big.Int {
+	wei := new(big.Int).Set(balance)
+	for number := range last.number + 1 {
+		b := r.view.at(number)
+		traffic := r.ledger.trafficOf(b)
+		for i, e := range traffic.after(b) {
+			if traffic.Coinbase == account {
+				wei.Add(wei, wallet.Cost(e.gas, e.price-b.baseFee, 0))
+			}
+			if e.To == account && e.failure == nil {
+				wei.Add(wei, e.wei)
+			}
+			if e.sender == account && i >= len(b.receipts) {
+				wei.Sub(wei, e.wei).Sub(wei, wallet.Cost(e.gas, e.price, 0))
+			}
+		}
+		for _, withdrawal := range traffic.Withdrawals {
+			if withdrawal.Address == account {
+				wei.Add(wei, wallet.Cost(uint64(withdrawal.Gwei), 1e9, 0))
+			}
+		}
+	}
+	if wei.Sign() < 0 {
+		return new(big.Int)
+	}
+	return wei
 }
 
 func getBlockReceipts(r *request) (any, error) {

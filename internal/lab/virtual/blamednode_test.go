@@ -4,13 +4,11 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
 func TestAnOperatorWhosePeersAreDeadBlamesNoBeaconNode(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W966", `a healthy beacon node is blamed`)
 	const scenario = "{validators: 64, slots_per_epoch: 4, slots: 12, aggregation: true, sync_committee: 64}" // so that some are aggregators
 	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
 		n.RunTo(5.9)

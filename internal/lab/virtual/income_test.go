@@ -53,10 +53,6 @@ func expectTheBooks(n *virtual.Network, r *income.Reader, cases ...string) {
 		}
 		want := must(n.Lab.Books(ctx, epoch, epoch))
 		read := asBooks(got, len(want.Validators), seen)
-		if least, most := n.Plan.BidRangeGwei(); least == most {
-			poolWithheld(read.Proposals)
-			poolWithheld(want.Proposals)
-		}
 		if fmt.Sprint(read) != fmt.Sprint(want) {
 			n.T.Errorf("epoch %d:\n read %+v\n want %+v", epoch, read, want)
 		}
@@ -65,15 +61,6 @@ func expectTheBooks(n *virtual.Network, r *income.Reader, cases ...string) {
 		if !seen[name] {
 			n.T.Errorf("the run has no case of %q, only %v", name, seen)
 		}
-	}
-}
-
-// poolWithheld gives the first withheld bid the payments of all. A withdrawal does not say which of two equal bids it pays.
-func poolWithheld(proposals []chain.ProposalBook) {
-	withheld := slices.DeleteFunc(slices.Clone(proposals), func(p chain.ProposalBook) bool { return !p.NoPayload })
-	for i := 1; i < len(withheld); i++ {
-		withheld[0].Wei.Add(withheld[0].Wei, withheld[i].Wei)
-		withheld[i].Wei.SetInt64(0)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -15,7 +14,6 @@ import (
 
 func TestOfEqualWithheldBidsThePaidOneGetsTheCredit(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W784", `is booked with \d+ wei, and the chain paid`)
 	scenario := `{validators: 4, slots: 72, slots_per_epoch: 4, own_blocks: true, proposal_share: 1, builder_share: 1, gloas_epoch: 0,
   bid_gwei: [5000000, 5000000], withheld_share: 0.5, unenforced_share: 0.2, listed_builders: 2}`
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
@@ -34,7 +32,6 @@ func TestOfEqualWithheldBidsThePaidOneGetsTheCredit(t *testing.T) {
 
 func TestInALeakUnderIzarAValidatorThatSitsOutHasNotAttested(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W785", `counts as having attested`)
 	scenario := `{validators: 2, slots: 48, slots_per_epoch: 2, proposal_share: 0, gloas_epoch: 0, heze_epoch: 0, izar_epoch: 1,
   events: [{at: 8, for: 20, do: no_finality}]}`
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
@@ -52,7 +49,6 @@ func TestInALeakUnderIzarAValidatorThatSitsOutHasNotAttested(t *testing.T) {
 
 func TestEtherThatABuildersContractSendsIsBooked(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W786", `builders paid \d+ gwei, and 0 are booked`)
 	scenario := `{validators: 4, slots: 24, slots_per_epoch: 4, own_blocks: true, proposal_share: 1, builder_share: 1}`
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
 		n.RunTo(22.8)
@@ -70,7 +66,6 @@ func TestEtherThatABuildersContractSendsIsBooked(t *testing.T) {
 
 func TestASlotWithAStrangersBlockIsNoMissedBlock(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W787", `is booked as missed`)
 	virtual.Run(t, virtual.Options{Scenario: `{validators: 2, slots: 24, slots_per_epoch: 4, proposal_share: 0}`}, func(n *virtual.Network) {
 		n.RunTo(22.8)
 		n.Pool.Node.Use(virtual.Edit("/duties/proposer/", func(answer virtual.Object) {

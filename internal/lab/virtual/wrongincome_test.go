@@ -131,15 +131,20 @@ func TestUnderIzarAnEpochIsBookedThoughTheLastValidatorSitsItOut(t *testing.T) {
 
 // showStrangerInPayments puts a stranger's address into some fields of each block's last receipt.
 func showStrangerInPayments(fields ...string) virtual.Middleware {
-	edit := virtual.Edit("", func(answer virtual.Object) {
+	return editCall("eth_getBlockReceipts", func(answer virtual.Object) {
 		receipts := answer["result"].([]any)
 		for _, field := range fields {
 			receipts[len(receipts)-1].(virtual.Object)[field] = "0x6666666666666666666666666666666666666666"
 		}
 	})
+}
+
+// editCall changes the execution node's answers to one method.
+func editCall(method string, change func(answer virtual.Object)) virtual.Middleware {
+	edit := virtual.Edit("", change)
 	return virtual.On("", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 		call := must(io.ReadAll(r.Body))
-		if r.Body = io.NopCloser(bytes.NewReader(call)); bytes.Contains(call, []byte("eth_getBlockReceipts")) {
+		if r.Body = io.NopCloser(bytes.NewReader(call)); bytes.Contains(call, []byte(method)) {
 			next = edit(next)
 		}
 		next.ServeHTTP(w, r)
@@ -156,6 +161,7 @@ func TestABlockThatShowsNoPaymentToItsFeeRecipientIsNamedAndWorthNothing(t *test
 		if want[accounts.BuilderValue] == 0 {
 			n.T.Fatal("no builder has paid")
 		}
+		n.Pool.Node.Use(editCall("eth_getBalance", func(answer virtual.Object) { answer["result"] = "0x0" })) // nothing arrives
 		for name, fields := range map[string][]string{"to a stranger": {"to"}, "through a contract": {"from", "to"}} {
 			remove := n.Pool.Node.Use(showStrangerInPayments(fields...))
 			dir := n.T.TempDir()

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -75,7 +76,7 @@ func (e *entry) explain() (Reason, error) {
 	case f.Refusal != nil && !errors.Is(f.Refusal, slashing.ErrLate):
 		return Refused, f.Refusal
 	case !e.tookPart() && (f.NotBegun || e.Trace.Opened != 0 && e.Trace.Fetched == 0):
-		return BeaconNode, f.Beacon
+		return e.whyNoValue()
 	case !e.tookPart():
 		return TooLate, nil
 	case e.Trace.Decided == 0:
@@ -91,9 +92,18 @@ func (e *entry) whyUndecided() (Reason, error) {
 	case e.count(Absent, Late) > cluster.Tolerated(members):
 		return NoQuorum, nil
 	case e.Trace.Fetched == 0 && e.Failure.Beacon != nil:
-		return BeaconNode, e.Failure.Beacon
+		return e.whyNoValue()
 	}
 	return NoAgreement, e.Failure.Misfit
+}
+
+// whyNoValue blames our beacon node, unless that only had no votes to add up. Any member's sum would have done then.
+func (e *entry) whyNoValue() (Reason, error) {
+	isSum := e.Duty.Kind == duty.KindAggregate || e.Duty.Kind == duty.KindContribution
+	if isSum && beacon.LacksVotes(e.Failure.Beacon) {
+		return NoVotes, e.Failure.Beacon
+	}
+	return BeaconNode, e.Failure.Beacon
 }
 
 func (e *entry) whyNoCoin() Reason {

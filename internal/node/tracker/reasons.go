@@ -18,6 +18,7 @@ const (
 	DiskSlow       Reason = "disk_slow"
 	CutOff         Reason = "cut_off"
 	NoQuorum       Reason = "no_quorum"
+	NoVotes        Reason = "no_votes"
 	NoAgreement    Reason = "no_agreement"
 	TooFewPartials Reason = "too_few_partials"
 	BadShares      Reason = "bad_shares"
@@ -64,6 +65,8 @@ var Catalogue = []Advice{
 		"Ask whether the other members run. If they do, check our network and firewall, and that they reach the address in our operator record. " +
 			"Members that are linked all the same await an epoch plan, or have no beacon node."},
 	{NoQuorum, false, "too few members took part in time", "Tell the absent members, or have the pool replace them."},
+	{NoVotes, false, "our beacon node had no votes to add up, and no other member offered any",
+		"See whether that slot's attestations or sync messages were missed. If not, check that the members' nodes have peers on their subnets."},
 	{NoAgreement, false, "the members did not agree in time",
 		"Compare our beacon node's head with another's. If it is right, look at the late and lying members."},
 	{TooFewPartials, false, "too few good partial signatures came",

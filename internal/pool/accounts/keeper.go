@@ -200,14 +200,17 @@ func (p *pass) draft(ctx context.Context) {
 	if p.drafted.Before(chain.Start(chain.FirstSlot(p.roll.epochNow())).Add(pause)) {
 		pause = min(pause, chain.SlotLength)
 	}
-	if p.unreachable != nil || time.Since(p.drafted) < pause {
+	if p.unreachable != nil && !errors.Is(p.unreachable, income.ErrDisputed) || time.Since(p.drafted) < pause {
 		return
 	}
 	lives := map[duty.ValidatorIndex]income.Life{}
 	for position, v := range p.roll.Validators {
 		for _, listings := range []map[int]Listing{p.register.listings, p.register.awaited} {
 			if listing, isListed := listings[position]; isListed && len(v.Tenures) > 0 {
-				lives[listing.Index] = income.Life{Activation: listing.Activation, WantedFrom: v.Tenures[0].From}
+				lives[listing.Index] = income.Life{
+					Activation: listing.Activation, WantedFrom: v.Tenures[0].From,
+					FeeRecipient: func(epoch duty.Epoch) duty.Address { return p.roll.FeeRecipient(&p.roll.Validators[position], epoch) },
+				}
 			}
 		}
 	}

@@ -28,6 +28,7 @@ type Chain interface {
 	Forget(duty.Epoch)
 	// Listings leaves out the keys that the chain does not know. Since Izar, it then returns the others with ErrUnnamed.
 	// izarKeys has further names under which the chain may know them.
+	// A key whose activation the nodes dispute is listed as not activated, with [income.ErrDisputed].
 	Listings(ctx context.Context, keys []tbls.PublicKey, izarKeys map[tbls.PublicKey]xmss.PublicKey) (map[tbls.PublicKey]Listing, error)
 }
 
@@ -49,14 +50,14 @@ func Open(dir string, p *coordinator.Pool, node *beacon.Client) *Keeper {
 	if p.Execution != nil {
 		executions = slices.Insert(executions, 0, p.Execution) // it has answered
 	}
-	reader := income.Reader{Node: node, Executions: executions}
+	reader := &income.Reader{Node: node, Executions: executions}
 	return NewKeeper(dir, p.State().Pool, &nodes{reader, draftsIn(dir), map[tbls.PublicKey]*beacon.ValidatorState{}})
 }
 
 func draftsIn(dir string) string { return filepath.Join(dir, "drafts") }
 
 type nodes struct {
-	income.Reader
+	*income.Reader
 	draftsDir  string
 	beforeIzar map[tbls.PublicKey]*beacon.ValidatorState // the keys that we have asked about; nil if one was not found
 }
@@ -78,9 +79,9 @@ func (n *nodes) Draft(ctx context.Context, lives map[duty.ValidatorIndex]income.
 }
 
 func (n *nodes) Read(ctx context.Context, epoch duty.Epoch, asked Asked) (*income.Epoch, error) {
-	n.FeeRecipient, n.Lives = asked.FeeRecipient, make(map[duty.ValidatorIndex]income.Life, len(asked.Indices))
+	n.Lives = make(map[duty.ValidatorIndex]income.Life, len(asked.Indices))
 	for _, index := range asked.Indices {
-		n.Lives[index] = income.Life{Activation: epoch}
+		n.Lives[index] = income.Life{Activation: epoch, FeeRecipient: func(duty.Epoch) duty.Address { return asked.FeeRecipient(index) }}
 	}
 	return n.Reader.Read(ctx, epoch, asked.Indices)
 }
@@ -96,39 +97,72 @@ func (n *nodes) Listings(
 			return nil
 		})
 	}
-	found, err := n.Node.Validators(ctx, keys)
+	pasts, err := n.Current(ctx)
 	if err != nil {
 		return nil, err
 	}
-	chain, err := n.Node.Chain(ctx)
+	var failures []error
+	var dispute error
+	all := map[tbls.PublicKey]Listing{}
+	isDisputed := map[tbls.PublicKey]bool{}
+	for _, past := range pasts {
+		listings, err := n.listingsOf(ctx, past, keys)
+		if err != nil {
+			failures = append(failures, err)
+		}
+		for key, its := range listings {
+			switch others, isListed := all[key]; {
+			case !isListed || others.Activation == notActivated && !isDisputed[key]:
+				all[key] = its
+			case its != others && its.Activation != notActivated && !isDisputed[key]:
+				dispute = income.Disputed(fmt.Sprintf("%s lists %v as %+v, and another as %+v", past.Name(), key, its, others))
+				all[key], isDisputed[key] = Listing{others.Index, notActivated}, true
+			}
+		}
+	}
+	if len(failures) == len(pasts) {
+		return nil, errors.Join(failures...)
+	}
+	if _, hasCome := izarSince(pasts[0].Chain()); dispute == nil && hasCome && len(all) < len(keys) {
+		return all, ErrUnnamed
+	}
+	return all, dispute
+}
+
+// notActivated is FAR_FUTURE_EPOCH.
+const notActivated = ^duty.Epoch(0)
+
+// listingsOf is Listings by one node's word.
+func (n *nodes) listingsOf(ctx context.Context, past beacon.Past, keys []tbls.PublicKey) (map[tbls.PublicKey]Listing, error) {
+	found, err := past.Validators(ctx, beacon.AtHead, keys)
 	if err != nil {
 		return nil, err
 	}
-	izar, hasCome := izarSince(chain)
-	if hasCome && izar > 0 {
+	chain := past.Chain()
+	if izar, hasCome := izarSince(chain); hasCome && izar > 0 {
 		n.addFromBeforeIzar(ctx, chain.FirstSlot(izar)-1, keys, found)
 	}
 	keyOf := make(map[duty.ValidatorIndex]tbls.PublicKey, len(found))
-	indices := make([]duty.ValidatorIndex, 0, len(found))
 	for key, state := range found {
-		keyOf[state.Index], indices = key, append(indices, state.Index)
+		keyOf[state.Index] = key
 	}
-	accounts, err := n.Node.Accounts(ctx, indices)
+	accounts, err := past.Accounts(ctx, beacon.AtHead, slices.Sorted(maps.Keys(keyOf)))
 	if err != nil {
 		return nil, err
 	}
+	present, _ := chain.SlotAt(time.Now())
 	listings := make(map[tbls.PublicKey]Listing, len(found))
 	for _, account := range accounts {
-		key, isOurs := keyOf[account.Index]
-		if listed := account.Validator.PublicKey; isOurs && (listed.UnderIzar() || tbls.PublicKey(listed) == key) {
-			listings[key] = Listing{account.Index, account.Validator.Activation}
+		key, entry := keyOf[account.Index], &account.Validator
+		if entry.Activation > chain.EpochOf(present) { // until it has come, sound nodes may differ
+			entry.Activation = notActivated
+		}
+		if entry.PublicKey.UnderIzar() || tbls.PublicKey(entry.PublicKey) == key {
+			listings[key] = Listing{account.Index, entry.Activation}
 		}
 	}
 	if len(listings) != len(found) {
-		return nil, fmt.Errorf("the beacon node gave %d of %d validators' accounts", len(listings), len(found))
-	}
-	if hasCome && len(listings) < len(keys) {
-		return listings, ErrUnnamed
+		return nil, fmt.Errorf("beacon node %s gave %d of %d validators' accounts", past.Name(), len(listings), len(found))
 	}
 	return listings, nil
 }

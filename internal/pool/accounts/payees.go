@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/pool/customers"
@@ -66,26 +67,34 @@ func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	v.Customers = terms
 }
 
-// UnpaidBlock shows no payment to its fee recipient. Its builder has paid a stranger, or has paid inside a transaction.
+// UnpaidBlock shows no payment to its fee recipient. Or it has UnprovenGwei, and may have paid more than is booked.
 type UnpaidBlock struct {
 	Epoch duty.Epoch          `codec:"1,epoch" json:"epoch"` // its slot's
 	Slot  duty.Slot           `codec:"2,slot" json:"slot"`   // the block's
 	Index duty.ValidatorIndex `codec:"3,index" json:"index"` // its proposer's
 	Paid  duty.Address        `codec:"4,paid" json:"paid"`   // who got its fees, or its last transfer
+	// UnprovenGwei has reached the fee recipient, and nothing proves that it is this block's pay.
+	UnprovenGwei uint64        `codec:"100,unproven_gwei" json:"unproven_gwei,string,omitempty"`
+	Unknown      codec.Unknown `json:"-"`
 }
 
 // dropUnpaid takes the value from each block that shows no payment to its fee recipient, and returns those.
+// It also returns those that may have paid more.
 // The members check whom a block of their own nodes pays, so such a block is a builder's.
 func (r *Roll) dropUnpaid(read *income.Epoch, positions map[duty.ValidatorIndex]int) (unpaid []UnpaidBlock) {
 	for i := range read.Proposals {
 		p := &read.Proposals[i]
-		if p.Missed || r.isPayee(p.FeeRecipient, &r.Validators[positions[p.Validator]], read.Epoch) {
-			continue
+		isUnpaid := !p.Missed && !r.isPayee(p.FeeRecipient, &r.Validators[positions[p.Validator]], read.Epoch)
+		if isUnpaid {
+			if p.Wei = new(big.Int); p.Source == income.Local {
+				p.Source = income.Builder
+			}
 		}
-		if p.Source == income.Local {
-			p.Source = income.Builder
+		if isUnpaid || p.UnprovenGwei > 0 {
+			unpaid = append(unpaid, UnpaidBlock{
+				Epoch: read.Epoch, Slot: p.Slot, Index: p.Validator, Paid: p.FeeRecipient, UnprovenGwei: p.UnprovenGwei,
+			})
 		}
-		p.Wei, unpaid = new(big.Int), append(unpaid, UnpaidBlock{read.Epoch, p.Slot, p.Validator, p.FeeRecipient})
 	}
 	return unpaid
 }

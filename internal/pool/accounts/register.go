@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/income"
 )
 
 // register has the validators that the chain has activated for good. It is saved, so that a report needs no node.
@@ -91,10 +93,13 @@ func (r *register) advance(ctx context.Context, chain Chain, roll *Roll) (made p
 	}
 	unnamed := r.unnamed
 	found, err := r.lookUp(ctx, chain, roll, sought)
-	if err != nil {
+	if err != nil && !errors.Is(err, income.ErrDisputed) {
 		return made, err
 	}
 	r.awaited, r.lookedUp = map[int]Listing{}, roll
+	if err != nil { // the drafts go on, and the books wait
+		until, r.lookedUp = r.until, nil
+	}
 	for _, position := range sought {
 		if listing, isFound := found[roll.Validators[position].PublicKey]; isFound && listing.Activation < until {
 			r.listings[position] = listing
@@ -105,7 +110,7 @@ func (r *register) advance(ctx context.Context, chain Chain, roll *Roll) (made p
 	}
 	made.hasChanged = until > r.until || made.hasLatecomer || !slices.Equal(unnamed, r.unnamed)
 	r.until = until
-	return made, nil
+	return made, err
 }
 
 // first returns the epoch before which the pool is known to have held no active validator.

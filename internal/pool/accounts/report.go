@@ -35,7 +35,7 @@ type Report struct {
 	Gaps   []Gap         `json:"gaps"`
 	Total  Row           `json:"total"`
 	Rows   []Group       `json:"rows"`
-	Unpaid []UnpaidBlock `json:"unpaid_blocks,omitempty"` // they count as worth nothing
+	Unpaid []UnpaidBlock `json:"unpaid_blocks,omitempty"` // only what they show is counted
 
 	UnseenStops []UnseenStop `json:"unseen_stops,omitempty"`
 

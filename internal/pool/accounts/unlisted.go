@@ -93,7 +93,7 @@ func (r *register) lookUp(ctx context.Context, chain Chain, roll *Roll, position
 	names := roll.IzarKeys(ctx, slices.Collect(maps.Keys(sought)))
 	if slices.ContainsFunc(keys, func(key tbls.PublicKey) bool { return names[key] != xmss.PublicKey{} }) {
 		if found, err = chain.Listings(ctx, keys, names); err != nil && !errors.Is(err, ErrUnnamed) {
-			return nil, err
+			return found, err
 		}
 	}
 	r.unnamed = nil

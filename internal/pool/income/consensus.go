@@ -50,7 +50,7 @@ func (s *source) readBlocks(ctx context.Context, d *draft) error {
 	if err != nil {
 		return err
 	}
-	if err := s.readProposals(ctx, income, first, span.Blocks); err != nil {
+	if err := s.readProposals(ctx, d, first, span.Blocks); err != nil {
 		return err
 	}
 	if err := s.readSync(ctx, income, span.Blocks, accounts); err != nil {
@@ -70,7 +70,8 @@ func (s *source) anyActiveBy(ctx context.Context, epoch duty.Epoch, indices []du
 	return slices.ContainsFunc(accounts, func(a beacon.Account) bool { return a.Validator.Activation <= epoch }), err
 }
 
-func (s *source) readProposals(ctx context.Context, income *Epoch, first duty.Slot, blocks []beacon.Header) error {
+func (s *source) readProposals(ctx context.Context, d *draft, first duty.Slot, blocks []beacon.Header) error {
+	income := &d.Income
 	owing, err := s.past.Proposers(ctx, income.Epoch)
 	if err != nil {
 		return err
@@ -79,8 +80,9 @@ func (s *source) readProposals(ctx context.Context, income *Epoch, first duty.Sl
 		at := slices.IndexFunc(blocks, func(b beacon.Header) bool { return b.Slot == slot && income.find(b.Proposer) != nil })
 		if at < 0 {
 			if index, owed := owing[slot]; owed && income.find(index) != nil {
-				income.find(index).BlocksDue++
-				income.Proposals = append(income.Proposals, Proposal{Slot: slot, Validator: index, Missed: true})
+				if err := s.readMiss(ctx, d, Proposal{Slot: slot, Validator: index, Missed: true}, blocks); err != nil {
+					return err
+				}
 			}
 			continue
 		}
@@ -97,13 +99,37 @@ func (s *source) readProposals(ctx context.Context, income *Epoch, first duty.Sl
 	return nil
 }
 
+// readMiss books a block that a node's list of duties gives to one of our validators, and that its chain lacks.
+// Some nodes list wrong proposers for a past epoch. So if the slot has a stranger's block, the list's word is not enough.
+func (s *source) readMiss(ctx context.Context, d *draft, miss Proposal, blocks []beacon.Header) error {
+	if at := slices.IndexFunc(blocks, func(b beacon.Header) bool { return b.Slot == miss.Slot }); at >= 0 {
+		// This fails if it is the header that names a wrong proposer.
+		if _, err := s.past.BlockReward(ctx, blocks[at], mostBlockReward); err != nil {
+			return err
+		}
+		byState, err := s.past.ProposersInState(ctx, d.Income.Epoch)
+		if err != nil && !isPruned(err) {
+			return err
+		}
+		if index, owed := byState[miss.Slot]; !owed || index != miss.Validator {
+			d.IsOdd = true
+			return nil
+		}
+	}
+	d.Income.find(miss.Validator).BlocksDue++
+	d.Income.Proposals = append(d.Income.Proposals, miss)
+	return nil
+}
+
 // readAttestations asks about every validator: one that is slashed is fined though it owes nothing.
 func (s *source) readAttestations(ctx context.Context, d *draft) error {
 	income := &d.Income
-	rewards, err := s.past.Rewards(ctx, income.Epoch, d.Asked[:len(income.Validators)])
+	listed := d.Asked[:len(income.Validators)]
+	rewards, ideals, err := s.past.Rewards(ctx, income.Epoch, listed)
 	if err != nil {
 		return err
 	}
+	d.IsOdd = d.IsOdd || !income.canHaveEarned(rewards, ideals)
 	answered := make(map[duty.ValidatorIndex]bool, len(rewards))
 	unpaid := false
 	for _, reward := range rewards {
@@ -124,13 +150,20 @@ func (s *source) readAttestations(ctx context.Context, d *draft) error {
 		}
 		income.Leak = income.Epoch > finalized+leakDelay
 	}
+	// Under Izar only a part of the active validators attests in each epoch. The others get zeros, as a right vote does in a leak.
+	underIzar := s.chain.RulesIn(income.Epoch).HashBased
+	var attesters []duty.ValidatorIndex
+	if underIzar && income.Leak {
+		if attesters, err = s.past.Attesters(ctx, income.Epoch, listed); err != nil {
+			return err
+		}
+	}
 	for i := range income.Validators {
 		v := &income.Validators[i]
 		if v.Attestation == NotDue {
 			continue
 		}
-		// Under Izar only a part of the active validators attests in each epoch.
-		sitsOut := s.chain.RulesIn(income.Epoch).HashBased && (!answered[v.Index] || !income.Leak && v.TargetGwei == 0)
+		sitsOut := underIzar && (!answered[v.Index] || v.TargetGwei == 0) && !has(attesters, v.Index)
 		switch {
 		case sitsOut:
 			v.Attestation = NotDue

@@ -1,19 +1,13 @@
 package income
 
 import (
-	"bytes"
 	"cmp"
-	"compress/gzip"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
 	"slices"
 
-	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -23,6 +17,11 @@ type draft struct {
 	Asked    []duty.ValidatorIndex
 	Attested bool      // it has the attestations, which are known one epoch after the rest
 	Pin      duty.Root // the last block before end
+
+	Node string // which has given it; empty in a draft of v0.3.0
+	// IsOdd says that the node's answers do not fit each other as most clients' do. Another node's draft then comes first.
+	IsOdd   bool
+	Weights []uint64 // of each slot's bid, when the chain decided whether to pay it; nil if the node does not tell
 }
 
 // end returns the first epoch on whose blocks the draft does not depend.
@@ -41,57 +40,54 @@ func (r *Reader) Draft(ctx context.Context, indices []duty.ValidatorIndex) error
 	if r.Drafts == nil || len(indices) == 0 {
 		return nil
 	}
-	var sources []*source
-	var failures []error
-	for _, past := range r.Node.Pasts() {
-		if s, err := r.open(ctx, past); err != nil {
-			failures = append(failures, err)
-		} else {
-			sources = append(sources, s)
+	_, err := askAll(r, r.Node.Pasts(), func(past beacon.Past) (struct{}, error) {
+		s, err := r.open(ctx, past)
+		if err == nil {
+			err = s.draftAll(ctx, inOrder(indices))
 		}
-	}
-	// A node that is stuck would have nothing to draft, and so would never fail.
-	slices.SortStableFunc(sources, func(a, b *source) int { return int(b.chain.EpochOf(b.head)) - int(a.chain.EpochOf(a.head)) })
-	for _, s := range sources {
-		isWhole, err := s.draftAll(ctx, inOrder(indices))
-		if isWhole {
-			return nil
-		}
-		failures = append(failures, err)
-	}
-	if slices.Contains(failures, nil) { // some node lacks only what any node may
-		return nil
-	}
-	return errors.Join(failures...)
+		return struct{}{}, err
+	})
+	return err
+}
+
+// progress is how far one node's drafts have come.
+type progress struct {
+	began     duty.Epoch // of the first Draft
+	undrafted duty.Epoch // Draft need not look at earlier epochs again
 }
 
 // draftAll begins with the oldest epoch, whose states go first. One epoch's failure must not cost the others their drafts.
 // A node may lack an epoch that is final, or that was over before our first draft: Read will say so. To lack another is a failure.
-func (s *source) draftAll(ctx context.Context, indices []duty.ValidatorIndex) (isWhole bool, failure error) {
+func (s *source) draftAll(ctx context.Context, indices []duty.ValidatorIndex) (failure error) {
 	const reorgEpochs = 3 // how far back drafts are looked at again. Read finds a deeper reorg
 	present, isWhole := s.chain.EpochOf(s.head), true
-	s.began = cmp.Or(s.began, present)
-	for epoch := max(s.unsettled(), s.undrafted); epoch < present && ctx.Err() == nil; epoch++ {
+	kept, _ := s.progress.LoadOrStore(s.past, new(progress))
+	made := kept.(*progress)
+	made.began = cmp.Or(made.began, present)
+	for epoch := max(s.unsettled(), made.undrafted); epoch < present && ctx.Err() == nil; epoch++ {
 		wanted := slices.DeleteFunc(slices.Clone(indices), func(v duty.ValidatorIndex) bool { return epoch < s.Lives[v].WantedFrom })
 		if len(wanted) == 0 {
 			continue
 		}
 		d, changed, err := s.advance(ctx, epoch, wanted)
 		isWhole = isWhole && err == nil
-		if isPruned(err) && epoch < max(s.finalized, s.began) {
+		if isPruned(err) && epoch < max(s.finalized, made.began) {
 			err = nil
 		}
 		if changed {
 			err = errors.Join(err, s.save(d))
 		}
+		if d != nil {
+			err = errors.Join(err, s.draftBalances(ctx, &d.Income))
+		}
 		if err != nil && failure == nil {
 			isWhole, failure = false, fmt.Errorf("epoch %d: %w", epoch, err)
 		}
 		if isWhole && epoch+reorgEpochs < present {
-			s.undrafted = epoch + 1
+			made.undrafted = epoch + 1
 		}
 	}
-	return isWhole, failure
+	return failure
 }
 
 // advance returns an epoch's draft on the node's chain, as complete as the node's head allows.
@@ -100,14 +96,18 @@ func (s *source) advance(ctx context.Context, epoch duty.Epoch, indices []duty.V
 	if err := s.chain.CheckFork(epoch); err != nil {
 		return nil, false, err
 	}
-	d, err := s.soundDraft(ctx, epoch, indices)
+	d, err := s.soundDraft(ctx, epoch, indices, func(d *draft) bool { return d.Node == s.past.Name() })
 	if err != nil {
 		return nil, false, err
 	}
 	if d == nil {
-		d, changed = &draft{Income: Epoch{Epoch: epoch}, Asked: indices}, true
+		d, changed = &draft{Income: Epoch{Epoch: epoch}, Asked: indices, Node: s.past.Name()}, true
 		if err := s.pinned(ctx, d, s.readBlocks); err != nil {
-			return nil, false, err
+			// The node may still have the attestations that another's draft lacks.
+			if d, _ = s.soundDraft(ctx, epoch, indices, func(*draft) bool { return true }); d == nil {
+				return nil, false, err
+			}
+			changed = false
 		}
 	}
 	if d.Attested || s.chain.EpochOf(s.head) < epoch+2 {
@@ -115,7 +115,10 @@ func (s *source) advance(ctx context.Context, epoch duty.Epoch, indices []duty.V
 	}
 	whole := *d
 	whole.Attested, whole.Income.Validators = true, slices.Clone(d.Income.Validators)
-	if err := s.pinned(ctx, &whole, s.readAttestations); err != nil {
+	readRest := func(ctx context.Context, d *draft) error {
+		return cmp.Or(s.readAttestations(ctx, d), s.readWeights(ctx, d))
+	}
+	if err := s.pinned(ctx, &whole, readRest); err != nil {
 		return d, changed, err
 	}
 	if err := s.checkPin(ctx, d); err != nil {
@@ -151,96 +154,39 @@ func (s *source) lastBlockBefore(ctx context.Context, epoch duty.Epoch) (duty.Ro
 	return span.Before.Root, err
 }
 
-// soundDraft returns the fullest saved draft that is of the node's chain and leaves out no validator, or else nil.
-// An epoch has two, since a reorg of the next epoch leaves the one without attestations sound.
-func (s *source) soundDraft(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (*draft, error) {
+// soundDraft returns the fullest of the wanted drafts that is sound, or else nil.
+// A node has two of an epoch, since a reorg of the next epoch leaves the one without attestations sound.
+func (s *source) soundDraft(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, isWanted func(*draft) bool) (*draft, error) {
 	for _, attested := range []bool{true, false} {
-		d, err := s.load(epoch, attested)
+		saved, err := load[*draft](s.Reader, draftName(epoch, attested))
 		if err != nil {
 			return nil, err
 		}
-		if d == nil || d.end() > s.chain.EpochOf(s.head) {
-			continue
-		}
-		if err := s.checkPin(ctx, d); errors.Is(err, errReorg) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		newcomers := slices.DeleteFunc(slices.Clone(indices), func(v duty.ValidatorIndex) bool { return d.Income.find(v) != nil })
-		if active, err := s.anyActiveBy(ctx, epoch, newcomers); err != nil {
-			return nil, err
-		} else if !active {
-			return d, nil
+		for _, d := range saved {
+			if d.Income.Epoch != epoch || d.Attested != attested || !isWanted(d) {
+				continue
+			}
+			if isSound, err := s.isSound(ctx, d, indices); err != nil {
+				return nil, err
+			} else if isSound {
+				return d, nil
+			}
 		}
 	}
 	return nil, nil
 }
 
-// draftName has the format's version, which must rise with any change of a draft's fields.
-// A draft lives for three epochs, and one of another version is read from the chain again.
-func draftName(epoch duty.Epoch, attested bool) string {
-	if attested {
-		return fmt.Sprintf("%d-whole.draft1", epoch)
+// isSound reports whether a draft is of the node's chain, and leaves out no validator.
+func (s *source) isSound(ctx context.Context, d *draft, indices []duty.ValidatorIndex) (bool, error) {
+	if d.end() > s.chain.EpochOf(s.head) {
+		return false, nil
 	}
-	return fmt.Sprintf("%d-blocks.draft1", epoch)
-}
-
-// DraftedIn returns, in order, the epochs that have a draft in a folder.
-func DraftedIn(dir string) (epochs []duty.Epoch) {
-	files, _ := os.ReadDir(dir) // a reading of any epoch names the failure
-	for _, file := range files {
-		var epoch duty.Epoch
-		if _, err := fmt.Sscanf(file.Name(), "%d-", &epoch); err == nil {
-			epochs = append(epochs, epoch)
-		}
+	if err := s.checkPin(ctx, d); errors.Is(err, errReorg) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	slices.Sort(epochs)
-	return slices.Compact(epochs)
-}
-
-func (r *Reader) save(d *draft) error {
-	var file bytes.Buffer
-	packer, _ := gzip.NewWriterLevel(&file, gzip.BestSpeed) // the level is valid
-	if err := errors.Join(gob.NewEncoder(packer).Encode(d), packer.Close()); err != nil {
-		return err
-	}
-	return disk.Replace(r.Drafts, draftName(d.Income.Epoch, d.Attested), file.Bytes())
-}
-
-// load returns nil if there is no such draft, or if its checksum shows damage.
-func (r *Reader) load(epoch duty.Epoch, attested bool) (*draft, error) {
-	if r.Drafts == nil {
-		return nil, nil
-	}
-	file, err := r.Drafts.ReadFile(draftName(epoch, attested))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	if d := unpack(file); d != nil && d.Income.Epoch == epoch && d.Attested == attested {
-		return d, nil
-	}
-	return nil, nil
-}
-
-func unpack(file []byte) *draft {
-	unpacker, err := gzip.NewReader(bytes.NewReader(file))
-	if err != nil {
-		return nil
-	}
-	d := new(draft)
-	if plain, err := io.ReadAll(unpacker); err != nil || gob.NewDecoder(bytes.NewReader(plain)).Decode(d) != nil {
-		return nil
-	}
-	return d
-}
-
-// Forget deletes an epoch's drafts. Call it once that epoch's income is stored.
-func (r *Reader) Forget(epoch duty.Epoch) {
-	if r.Drafts == nil {
-		return
-	}
-	for _, attested := range []bool{false, true} {
-		_ = r.Drafts.Remove(draftName(epoch, attested)) // a draft that stays costs only its room
-	}
+	newcomers := slices.DeleteFunc(slices.Clone(indices), func(v duty.ValidatorIndex) bool { return d.Income.find(v) != nil })
+	active, err := s.anyActiveBy(ctx, d.Income.Epoch, newcomers)
+	return !active, err
 }

@@ -17,7 +17,7 @@ var (
 	ErrPruned = errors.New("the node lacks that epoch's history")
 )
 
-// Epoch is the income of one epoch. Any two readings of it are equal.
+// Epoch is the income of one epoch. Any two readings of it pay the same.
 type Epoch struct {
 	Epoch duty.Epoch
 	// Validators are in order of index. One that owed nothing, and was neither paid nor fined, is left out.
@@ -96,4 +96,6 @@ type Proposal struct {
 	// PayloadMissed says that the block is on the chain and its payload is not, which can happen from Gloas on.
 	// A local payload then pays nothing. A bid is still paid if enough of its slot's attesters saw the block in time.
 	PayloadMissed bool
+	// UnprovenGwei has reached the fee recipient, and may be this block's pay. Nothing proves that, so Wei leaves it out.
+	UnprovenGwei uint64
 }

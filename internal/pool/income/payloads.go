@@ -12,7 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/execution"
 )
 
-// This file reads what each proposal brought its fee recipient. That takes blocks and receipts, and no state.
+// This file reads what each proposal brought its fee recipient.
 
 var errNoExecution = errors.New("a block's fees cannot be read without an execution node")
 
@@ -26,14 +26,34 @@ func product(a, b uint64) *big.Int {
 type valuer struct {
 	*source
 	node *execution.Client
+
+	weights  [][]uint64 // of the epoch's drafts
+	balances []balance  // likewise
 }
 
-// value fills in the payloads of an epoch's proposals.
-func (s *source) value(ctx context.Context, proposals []Proposal) error {
-	if len(s.Executions) == 0 {
-		return valuer{source: s}.valueProposals(ctx, proposals)
+// value returns an epoch with the payloads of its proposals, as the execution nodes have them.
+func (v valuer) value(ctx context.Context, consensus *Epoch) (valuation, error) {
+	valueAt := func(node *execution.Client) (valuation, error) {
+		income, by := *consensus, v
+		income.Proposals, by.node = slices.Clone(income.Proposals), node
+		return valuation{&income, by}, by.valueProposals(ctx, income.Proposals)
 	}
-	return tryEach(s.Executions, func(node *execution.Client) error { return valuer{s, node}.valueProposals(ctx, proposals) })
+	if len(v.Executions) == 0 {
+		return valueAt(nil)
+	}
+	answers, err := askAll(v.Reader, v.Executions, valueAt)
+	if err != nil {
+		return valuation{}, err
+	}
+	return settleValues(ctx, answers)
+}
+
+// recipientOf returns whom a proposal was to pay, or zero if we are not told.
+func (s *source) recipientOf(p *Proposal) (wanted duty.Address) {
+	if setting := s.Lives[p.Validator].FeeRecipient; setting != nil {
+		wanted = setting(s.chain.EpochOf(p.Slot))
+	}
+	return wanted
 }
 
 func (v valuer) valueProposals(ctx context.Context, proposals []Proposal) error {
@@ -78,27 +98,31 @@ func (v valuer) valuePayload(ctx context.Context, p *Proposal, hash duty.Root) e
 		return fmt.Errorf("execution node %s: the receipts have %d gas, and their block %d", v.node.Name(), b.gasOfReceipts(), *b.GasUsed)
 	}
 	p.Source, p.FeeRecipient, p.Wei = Local, *b.Coinbase, b.priorityFees()
-	var wanted duty.Address
-	if v.FeeRecipient != nil {
-		wanted = v.FeeRecipient(p.Validator)
-	}
-	if *b.Coinbase == wanted || len(b.outcomes) == 0 {
+	wanted := v.recipientOf(p)
+	if len(b.outcomes) == 0 {
 		return nil
+	}
+	if *b.Coinbase == wanted {
+		return v.noteInnerGain(ctx, p, b)
 	}
 	position := len(b.outcomes) - 1
 	last := b.outcomes[position]
 	if last.To == *b.Coinbase || last.To == (duty.Address{}) || last.From != *b.Coinbase && last.To != wanted {
-		return nil
+		return v.valueInnerPayment(ctx, p, b, wanted)
 	}
 	sent, err := v.node.Sent(ctx, b.Payload, position)
-	if err != nil || sent.Sign() == 0 {
+	if err != nil {
 		return err
 	}
-	if last.Status != 1 {
-		sent = new(big.Int) // the recipient's contract refused it
+	if sent.Wei.Sign() > 0 {
+		if last.Status != 1 {
+			sent.Wei = new(big.Int) // the recipient's contract refused it
+		}
+		if p.Source, p.FeeRecipient, p.Wei = Builder, last.To, sent.Wei; last.To == wanted || last.GasUsed == plainTransferGas {
+			return nil
+		}
 	}
-	p.Source, p.FeeRecipient, p.Wei = Builder, last.To, sent
-	return nil
+	return v.valueInnerPayment(ctx, p, b, wanted)
 }
 
 // valueBid values a block from Gloas on, unless its payload is missing. The next block's bid says whether it is.
@@ -124,14 +148,28 @@ func (v valuer) valueBid(ctx context.Context, p *Proposal, bid *beacon.WinningBi
 	if p.Wei = weiOf(bid.Gwei); *b.Coinbase == p.FeeRecipient {
 		p.Wei.Add(p.Wei, b.priorityFees())
 	}
-	if bid.PaymentGwei == 0 {
+	owed := weiOf(bid.PaymentGwei)
+	paid, err := v.executionPayment(ctx, b, p.FeeRecipient, owed)
+	if err != nil {
+		return err
+	}
+	p.Wei.Add(p.Wei, paid)
+	if owed = new(big.Int).Sub(owed, paid); owed.Sign() == 0 {
+		if *b.Coinbase == p.FeeRecipient {
+			return v.noteInnerGain(ctx, p, b)
+		}
 		return nil
 	}
-	paid, err := v.executionPayment(ctx, b, p.FeeRecipient, weiOf(bid.PaymentGwei))
-	if err == nil {
-		p.Wei.Add(p.Wei, paid)
+	gain, err := v.innerGain(ctx, b, p.FeeRecipient)
+	if err != nil {
+		return err
 	}
-	return err
+	if gain.Cmp(owed) == 0 {
+		p.Wei.Add(p.Wei, gain)
+	} else {
+		p.UnprovenGwei = gweiOf(gain)
+	}
+	return nil
 }
 
 // executionPayment returns how much of a promised payment a block's transfers show. Nothing enforces that payment.
@@ -148,8 +186,8 @@ func (v valuer) executionPayment(ctx context.Context, b payload, to duty.Address
 		if err != nil {
 			return nil, err
 		}
-		if isBuilders || sent.Cmp(promised) == 0 {
-			paid.Add(paid, sent)
+		if isBuilders || sent.Wei.Cmp(promised) == 0 {
+			paid.Add(paid, sent.Wei)
 		}
 	}
 	return slices.MinFunc([]*big.Int{paid, promised}, (*big.Int).Cmp), nil
@@ -182,9 +220,13 @@ type payload struct {
 }
 
 func (v valuer) readPayload(ctx context.Context, slot duty.Slot, hash duty.Root) (b payload, err error) {
-	if b.Payload, err = v.findPayload(ctx, slot, hash); err == nil {
-		b.outcomes, err = v.node.Outcomes(ctx, b.Payload)
+	if b.Payload, err = v.findPayload(ctx, slot, hash); err != nil {
+		return b, err
 	}
+	if its := v.slotOf(uint64(b.Time)); its != slot {
+		return b, fmt.Errorf("execution node %s has its payload in slot %d", v.node.Name(), its)
+	}
+	b.outcomes, err = v.node.Outcomes(ctx, b.Payload)
 	return b, err
 }
 

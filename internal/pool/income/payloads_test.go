@@ -26,11 +26,11 @@ func nodeWithBlock(t *testing.T, coinbase duty.Address, last lastTransaction, ed
 		return execution.Receipt{Transaction: duty.Root{id}, Status: status, GasUsed: 50, GasPrice: 9}
 	}
 	block := object{
-		"number": "0x1", "hash": duty.Root{7}, "parentHash": duty.Root{6}, "timestamp": "0xffff", "baseFeePerGas": "0x7",
+		"number": "0x1", "hash": duty.Root{7}, "parentHash": duty.Root{6}, "timestamp": "0x1", "baseFeePerGas": "0x7",
 		"miner": coinbase, "transactions": []duty.Root{{1}, {2}}, "withdrawals": []object{},
 	}
 	answers := object{
-		"eth_chainId": "0x5", "eth_getBlockByHash": block, "eth_getBlockByNumber": block,
+		"eth_chainId": "0x5", "eth_getBalance": "0x0", "eth_getBlockByHash": block, "eth_getBlockByNumber": block,
 		"eth_getBlockReceipts": []execution.Outcome{{Receipt: receipt(1, 1)}, {Receipt: receipt(2, last.status), From: last.from, To: last.to}},
 
 		"eth_getTransactionByBlockHashAndIndex": object{"hash": duty.Root{2}, "value": last.wei},
@@ -71,11 +71,11 @@ func TestABuildersPaymentIsToldFromFees(t *testing.T) {
 		"our contract refuses the payment": {builder, lastTransaction{builder, ours, 900, 0}, paid(Builder, ours, 0)},
 	} {
 		s := &source{
-			Reader: &Reader{FeeRecipient: func(duty.ValidatorIndex) duty.Address { return ours }},
+			Reader: &Reader{Lives: map[duty.ValidatorIndex]Life{0: {FeeRecipient: func(duty.Epoch) duty.Address { return ours }}}},
 			chain:  duty.NewChain(duty.Network{}, duty.ChainSpec{SlotMS: 12_000, SlotsPerEpoch: 32, GenesisTime: 1}),
 		}
 		var got Proposal
-		err := valuer{s, nodeWithBlock(t, c.coinbase, c.last)}.valuePayload(t.Context(), &got, duty.Root{7})
+		err := valuer{source: s, node: nodeWithBlock(t, c.coinbase, c.last)}.valuePayload(t.Context(), &got, duty.Root{7})
 		if err != nil || fmt.Sprint(got) != fmt.Sprint(c.want) {
 			t.Errorf("%s: %s paid %v wei to %v; %v", name, got.Source, got.Wei, got.FeeRecipient, err)
 		}

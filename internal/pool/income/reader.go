@@ -1,11 +1,12 @@
 package income
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -18,20 +19,22 @@ type Reader struct {
 	Node       *beacon.Client      // after Require
 	Executions []*execution.Client // with none, an epoch with one of the validators' blocks cannot be read
 	Drafts     disk.FS             // see Draft; without it, only a node that keeps finalised states can serve
-	// FeeRecipient, if set, returns a validator's present setting. That helps to tell a builder's payment from fees.
-	FeeRecipient func(duty.ValidatorIndex) duty.Address
 
 	// Lives may have any of the validators. A node that leaves out one that is known to be active has failed.
 	Lives map[duty.ValidatorIndex]Life
 
-	began     duty.Epoch // of the first Draft
-	undrafted duty.Epoch // Draft need not look at earlier epochs again
+	// The nodes are asked side by side.
+	progress sync.Map // a *progress for each beacon node
+	slow     sync.Map // the nodes that were slow to fail. Until the next Unsettled, they are asked only if all others fail
+	saving   sync.Mutex
 }
 
 // Life is what a Reader's caller knows of a validator.
 type Life struct {
 	Activation duty.Epoch
 	WantedFrom duty.Epoch // no earlier epoch is drafted for it
+	// FeeRecipient, if set, returns its setting in an epoch. That helps to tell a builder's payment from fees.
+	FeeRecipient func(duty.Epoch) duty.Address
 }
 
 // source is one beacon node, and how far its chain had come when a reading began.
@@ -49,32 +52,32 @@ func (s *source) unsettled() duty.Epoch { return max(s.finalized, 1) - 1 }
 
 // Unsettled returns the first epoch that cannot be read yet.
 func (r *Reader) Unsettled(ctx context.Context) (first duty.Epoch, _ error) {
-	var failures []error
-	pasts := r.Node.Pasts()
-	for _, past := range pasts {
-		if s, err := r.open(ctx, past); err != nil {
-			failures = append(failures, err)
-		} else {
-			first = max(first, s.unsettled())
-		}
+	r.slow.Clear()
+	sources, err := r.openAll(ctx)
+	for _, s := range sources {
+		first = max(first, s.value.unsettled())
 	}
-	if len(failures) < len(pasts) {
-		return first, nil
-	}
-	return 0, errors.Join(failures...)
+	return first, err
 }
 
-// Read returns the income of some validators in a settled epoch. All of it comes from one beacon node, or from drafts.
-func (r *Reader) Read(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (*Epoch, error) {
-	indices = inOrder(indices)
-	var income *Epoch
-	err := tryEach(r.Node.Pasts(), func(past beacon.Past) error {
-		s, err := r.open(ctx, past)
-		if err == nil {
-			income, err = s.read(ctx, epoch, indices)
+// Current returns the beacon nodes that answer, but for those whose head is over an epoch behind another's.
+func (r *Reader) Current(ctx context.Context) (pasts []beacon.Past, _ error) {
+	sources, err := r.openAll(ctx)
+	for _, s := range sources {
+		isAhead := func(other answer[*source]) bool {
+			return other.value.head > s.value.head+duty.Slot(s.value.chain.SlotsPerEpoch)
 		}
-		return err
-	})
+		if !slices.ContainsFunc(sources, isAhead) {
+			pasts = append(pasts, s.value.past)
+		}
+	}
+	return pasts, err
+}
+
+// Read returns the income of some validators in a settled epoch. It asks every node, and fails unless most of those
+// that have given the epoch, now or in a draft, agree.
+func (r *Reader) Read(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (*Epoch, error) {
+	income, err := r.read(ctx, epoch, inOrder(indices))
 	switch {
 	case isPruned(err):
 		return nil, fmt.Errorf("epoch %d: %w: %w", epoch, ErrPruned, err)
@@ -84,49 +87,109 @@ func (r *Reader) Read(ctx context.Context, epoch duty.Epoch, indices []duty.Vali
 	return income, nil
 }
 
-// tryEach asks some nodes in turn, until one succeeds.
-// Its error tells of pruning only if every node has pruned, since any other may have the answer later.
-func tryEach[Node any](nodes []Node, ask func(Node) error) error {
-	var lacks, failures []error
-	for _, node := range nodes {
-		switch err := ask(node); {
-		case err == nil:
-			return nil
-		case isPruned(err):
-			lacks = append(lacks, err)
-		default:
-			failures = append(failures, err)
-		}
-	}
-	return cmp.Or(errors.Join(failures...), errors.Join(lacks...))
-}
-
 func isPruned(err error) bool {
 	return errors.Is(err, beacon.ErrNoHistory) || errors.Is(err, execution.ErrNoHistory) || errors.Is(err, errUnexplained)
 }
 
-func (r *Reader) open(ctx context.Context, past beacon.Past) (*source, error) {
-	head, finalized, err := past.Extent(ctx)
-	if err == nil && finalized > past.Chain().EpochOf(head) {
-		err = fmt.Errorf("a beacon node has finalised epoch %d, which lies after its head", finalized)
-	}
-	return &source{r, past, past.Chain(), head, finalized}, err
+func (r *Reader) openAll(ctx context.Context) ([]answer[*source], error) {
+	return askAll(r, r.Node.Pasts(), func(past beacon.Past) (*source, error) { return r.open(ctx, past) })
 }
 
-func (s *source) read(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (*Epoch, error) {
-	if epoch >= s.unsettled() {
-		return nil, ErrUnsettled
-	}
-	d, _, err := s.advance(ctx, epoch, indices)
+func (r *Reader) open(ctx context.Context, past beacon.Past) (*source, error) {
+	head, finalized, err := past.Extent(ctx)
 	if err != nil {
 		return nil, err
 	}
-	income := &d.Income
-	income.Validators = slices.DeleteFunc(income.Validators, func(v Validator) bool {
-		return !has(indices, v.Index) || v == Validator{Index: v.Index, EffectiveGwei: v.EffectiveGwei}
+	chain := past.Chain()
+	present, _ := chain.SlotAt(time.Now())
+	if chain.EpochOf(head) > chain.EpochOf(present)+1 || finalized > max(chain.EpochOf(head), 2)-2 {
+		return nil, fmt.Errorf("beacon node %s has finalised epoch %d, with its head in slot %d. That cannot be in slot %d, which our clock shows",
+			past.Name(), finalized, head, present)
+	}
+	return &source{r, past, chain, head, finalized}, nil
+}
+
+func (r *Reader) read(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (*Epoch, error) {
+	openSettled := func(past beacon.Past) (*source, error) {
+		s, err := r.open(ctx, past)
+		if err == nil && epoch >= s.unsettled() {
+			return nil, ErrUnsettled
+		}
+		return s, err
+	}
+	found, err := askAll(r, r.Node.Pasts(), func(past beacon.Past) ([]*draft, error) {
+		s, err := openSettled(past)
+		if err != nil {
+			return nil, err
+		}
+		return s.finalDrafts(ctx, epoch, indices)
 	})
-	income.Proposals = slices.DeleteFunc(income.Proposals, func(p Proposal) bool { return !has(indices, p.Validator) })
-	return income, s.value(ctx, income.Proposals)
+	if err != nil {
+		return nil, err
+	}
+	consensus, weights, err := settleDrafts(found, indices)
+	if err != nil {
+		return nil, err
+	}
+	balances, err := load[balance](r, balancesName(epoch))
+	if err != nil {
+		return nil, err
+	}
+	valued, err := askAll(r, r.Node.Pasts(), func(past beacon.Past) (valuation, error) {
+		s, err := openSettled(past)
+		if err != nil {
+			return valuation{}, err
+		}
+		return valuer{source: s, weights: weights, balances: balances}.value(ctx, consensus)
+	})
+	if err != nil {
+		return nil, err
+	}
+	settled, err := settleValues(ctx, valued)
+	return settled.income, err
+}
+
+// finalDrafts returns the node's own reading of a settled epoch, and the drafts of the pool's other nodes that are of
+// its chain. So a node's draft counts also while that node is down.
+func (s *source) finalDrafts(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) ([]*draft, error) {
+	own, _, err := s.advance(ctx, epoch, indices)
+	if err != nil {
+		return nil, err
+	}
+	all := []*draft{own}
+	for {
+		d, err := s.soundDraft(ctx, epoch, indices, func(d *draft) bool {
+			isNamed := slices.ContainsFunc(s.Node.Pasts(), func(past beacon.Past) bool { return past.Name() == d.Node })
+			isTaken := slices.ContainsFunc(all, func(taken *draft) bool { return taken.Node == d.Node })
+			return d.Attested && !isTaken && (isNamed || own.Node != s.past.Name())
+		})
+		if d == nil {
+			return all, err
+		}
+		all = append(all, d)
+	}
+}
+
+// settleDrafts returns what the beacon chain has paid some validators, and each node's weights of the bids.
+func settleDrafts(found []answer[[]*draft], indices []duty.ValidatorIndex) (_ *Epoch, weights [][]uint64, _ error) {
+	byOddness, isCounted := map[bool][]answer[*Epoch]{}, map[string]bool{}
+	for _, some := range found {
+		for _, d := range some.value {
+			if isCounted[d.Node] {
+				continue
+			}
+			isCounted[d.Node] = true
+			d.Income.Validators = slices.DeleteFunc(d.Income.Validators, func(v Validator) bool {
+				return !has(indices, v.Index) || v == Validator{Index: v.Index, EffectiveGwei: v.EffectiveGwei}
+			})
+			d.Income.Proposals = slices.DeleteFunc(d.Income.Proposals, func(p Proposal) bool { return !has(indices, p.Validator) })
+			if byOddness[d.IsOdd] = append(byOddness[d.IsOdd], answer[*Epoch]{d.Node, &d.Income}); d.Weights != nil {
+				weights = append(weights, d.Weights)
+			}
+		}
+	}
+	income, err := settle(byOddness[byOddness[false] == nil], func(e *Epoch) *Epoch { return e })
+	return income, weights, err
 }
 
 func inOrder(indices []duty.ValidatorIndex) []duty.ValidatorIndex {

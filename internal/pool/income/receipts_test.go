@@ -10,7 +10,7 @@ import (
 
 func valuerOf(node *execution.Client) valuer {
 	chain := duty.NewChain(duty.Network{}, duty.ChainSpec{SlotMS: 12_000, SlotsPerEpoch: 32, GenesisTime: 1})
-	return valuer{&source{Reader: &Reader{}, chain: chain}, node}
+	return valuer{source: &source{Reader: &Reader{}, chain: chain}, node: node}
 }
 
 func TestAnExecutionPaymentIsAtMostWhatWasPromised(t *testing.T) {

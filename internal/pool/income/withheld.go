@@ -1,6 +1,7 @@
 package income
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -31,8 +32,15 @@ func withdrawalFor(bid *beacon.WinningBid) execution.Withdrawal {
 	}
 }
 
-// settleWithheld takes the bids of one epoch. A withdrawal names no slot, so among bids with the same builder, fee
-// recipient and value, the earliest count as the paid ones.
+// readWeights reads what decides between equal bids, if an epoch can have two.
+func (s *source) readWeights(ctx context.Context, d *draft) (err error) {
+	if len(d.Income.Proposals) > 1 && s.chain.RulesIn(d.Income.Epoch).SeparatePayload {
+		d.Weights, err = s.past.BidWeights(ctx, d.Income.Epoch)
+	}
+	return err
+}
+
+// settleWithheld takes the bids of one epoch.
 func (v valuer) settleWithheld(ctx context.Context, bids []withheldBid) error {
 	if len(bids) == 0 {
 		return nil
@@ -50,8 +58,12 @@ func (v valuer) settleWithheld(ctx context.Context, bids []withheldBid) error {
 	if err != nil {
 		return err
 	}
+	equals, paid := map[execution.Withdrawal][]*Proposal{}, map[execution.Withdrawal]int{}
+	for _, bid := range bids {
+		equals[bid.payment] = append(equals[bid.payment], bid.Proposal)
+	}
 	// The first payload after the decision may carry a list from before it. The queue is empty once a later one has room.
-	for seen := 0; len(bids) > 0 && (seen < 2 || countPayments(block) >= mostPayments); {
+	for seen, open := 0, len(bids); open > 0 && (seen < 2 || countPayments(block) >= mostPayments); {
 		if uint64(block.Number) >= final.Number {
 			return ErrUnsettled
 		}
@@ -68,13 +80,47 @@ func (v valuer) settleWithheld(ctx context.Context, bids []withheldBid) error {
 			return err
 		}
 		for _, payment := range payments {
-			if at := slices.IndexFunc(bids, func(b withheldBid) bool { return b.payment == payment }); at >= 0 {
-				bids[at].Wei = weiOf(uint64(payment.Gwei))
-				bids = slices.Delete(bids, at, at+1)
+			if paid[payment] < len(equals[payment]) {
+				paid[payment]++
+				open--
+			}
+		}
+	}
+	for payment, count := range paid {
+		payees := v.heaviest(equals[payment], count)
+		for _, p := range equals[payment] {
+			if payees == nil {
+				p.UnprovenGwei = uint64(payment.Gwei)
+			} else if slices.Contains(payees, p) {
+				p.Wei = weiOf(uint64(payment.Gwei))
 			}
 		}
 	}
 	return nil
+}
+
+// heaviest returns those of some equal bids that the chain has paid, given how many they are, or nil if nothing shows that.
+// A withdrawal names no slot. But all bids of an epoch need the same weight, so the paid ones outweigh the others.
+func (v valuer) heaviest(bids []*Proposal, count int) (paid []*Proposal) {
+	if count == len(bids) {
+		return bids
+	}
+	for _, weights := range v.weights {
+		weightOf := func(p *Proposal) uint64 { return weights[uint64(p.Slot)%v.chain.SlotsPerEpoch] }
+		ranked := slices.SortedFunc(slices.Values(bids), func(a, b *Proposal) int { return cmp.Compare(weightOf(b), weightOf(a)) })
+		heavy := slices.DeleteFunc(slices.Clone(bids), func(p *Proposal) bool { return weightOf(p) <= weightOf(ranked[count]) })
+		if len(heavy) != count {
+			continue // these weights cannot be true
+		}
+		if paid != nil && !slices.Equal(paid, heavy) {
+			return nil
+		}
+		paid = heavy
+	}
+	if paid == nil && !slices.ContainsFunc(bids, func(p *Proposal) bool { return p.Validator != bids[0].Validator }) {
+		return bids[:count] // the books are the same either way
+	}
+	return paid
 }
 
 // latePayments returns a payload's withdrawals, but for the one that pays its parent's bid, which may look the same.

@@ -1,0 +1,148 @@
+package virtual_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/lab/devnet"
+	"github.com/splitkey/splitkey/internal/lab/reconcile"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/income"
+)
+
+var wrongBooksStep = flag.Int("wrong-books-step", 16, "of the accounts' cases of wrong fields, run one in `N`")
+
+// possibleLies are the fields whose wrong values can be possible, and fit all else that the node says.
+// docs/accounts.md lists them. Beside one other node they make a gap, which a report from that node then fills.
+var possibleLies = regexp.MustCompile(`/headers/N .*parent_root another|/sync_committees .*validators|/rewards/sync_committee/N |` +
+	`/rewards/attestations/N body(\.data)? another|/head/validators .*\.validator(\.activation_epoch|\.pubkey)? |` +
+	`/v2/beacon/blocks/N .*message\.body|eth_getBlockReceipts .*\.to `)
+
+// wrongBooks are the accounts of a pool whose first node gives one field wrong in one way.
+type wrongBooks struct {
+	field
+	how wrongness
+	dir string
+}
+
+// rewritingCalls is rewriting, with each method of the execution node as a route of its own.
+func rewritingCalls(change rewrite) virtual.Middleware {
+	return virtual.On("", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		var call struct{ Method string }
+		body := must(io.ReadAll(r.Body))
+		r.Body, _ = io.NopCloser(bytes.NewReader(body)), json.Unmarshal(body, &call)
+		rewriting(func(f field, truth any) any { return change(field{f.route + call.Method, f.part}, truth) })(next).ServeHTTP(w, r)
+	})
+}
+
+func TestOneWrongFieldOfTheFirstNodeChangesNoBooks(t *testing.T) {
+	t.Parallel()
+	const scenario = `validators: 3, slots: 52, slots_per_epoch: 4, own_blocks: true, proposal_share: 0.75, builder_share: 0.5, sync_committee: 2`
+	for name, fork := range map[string]string{
+		"fulu": "", "gloas": ", gloas_epoch: 0, withheld_share: 0.4, unenforced_share: 0.3, listed_builders: 2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			virtual.Run(t, virtual.Options{Scenario: "{" + scenario + fork + "}"}, keepWrongBooks)
+		})
+	}
+}
+
+// Every case drafts first, and books only once both nodes have pruned its epoch.
+func keepWrongBooks(n *virtual.Network) {
+	ctx, dirs, spare := n.T.Context(), n.T.TempDir(), n.Pool.AddSpare()
+	n.RunTo(27.9)
+	p, node := n.Pool.Onlooker()
+	defer func() { must(0, p.Close()) }()
+	must(0, devnet.ConnectExecution(p, n.Pool.Seams().Sockets, spare.URL))
+	p.Executions = append(p.Executions, p.Execution)
+	must(0, devnet.ConnectExecution(p, n.Pool.Seams().Sockets, n.Pool.Node.URL))
+	look := must(p.Look(ctx))
+	keep := func(dir string, change rewrite, use func(*accounts.Keeper)) {
+		keeper := accounts.Open(dir, p, node)
+		must(0, keeper.Learn(look))
+		defer n.Pool.Node.Use(rewritingCalls(change))()
+		use(keeper)
+	}
+
+	var valid validValues
+	keep(n.T.TempDir(), func(f field, truth any) any { valid.note(f, truth); return truth }, func(k *accounts.Keeper) {
+		must(0, must(k.Report(ctx, epochQuery(accounts.ByValidator, epochAt(n, 0), epochAt(n, 4)))).Err())
+	})
+	cases := wrongBooksOf(&valid)
+	lieOf := func(c *wrongBooks) rewrite {
+		return func(f field, truth any) any {
+			if f == c.field {
+				if wrong := c.how.spoil(f, truth, valid.values[f]); wrong != nil {
+					return wrong
+				}
+			}
+			return truth
+		}
+	}
+	must(0, n.Lab.Prune(ctx, true))
+	for _, slot := range []float64{28.9, 32.9} {
+		n.RunTo(slot)
+		for _, c := range cases {
+			drafting, stop := context.WithCancel(ctx)
+			keep(filepath.Join(dirs, c.dir), lieOf(c), func(k *accounts.Keeper) {
+				k.Progress = func(string, int, int) { stop() } // the drafts are made, and the older epochs are pruned already
+				_ = k.CatchUp(drafting)
+			})
+			stop()
+		}
+	}
+	n.RunTo(44.9)
+	epoch := epochAt(n, 24)
+	books := must(n.Lab.Books(ctx, epoch, epoch))
+	look = must(p.Look(ctx))
+	for _, c := range cases {
+		name, dir := fmt.Sprint(c.route, " ", c.part, " ", c.how), filepath.Join(dirs, c.dir)
+		check := func(k *accounts.Keeper) error {
+			r, err := k.Report(ctx, epochQuery(accounts.ByValidator, epoch, epoch))
+			if err != nil {
+				return err
+			}
+			return cmp.Or(r.Err(), reconcile.Check(r, books))
+		}
+		var err error
+		keep(dir, lieOf(c), func(k *accounts.Keeper) { err = check(k) })
+		if err != nil && strings.Contains(err.Error(), income.ErrDisputed.Error()) && possibleLies.MatchString(name) {
+			sound := must(beacon.NewWith(n.Pool.Seams(), spare.URL))
+			sound.Require(p.Definition().Network, must(p.ChainSpec()))
+			keeper := accounts.Open(dir, p, sound)
+			must(0, keeper.Learn(look))
+			err = check(keeper)
+		}
+		if err != nil {
+			n.T.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func wrongBooksOf(valid *validValues) (cases []*wrongBooks) {
+	for f, values := range valid.values {
+		for _, how := range wrongnesses {
+			isDrawn := crc32.ChecksumIEEE(fmt.Append(nil, f, how))%uint32(*wrongBooksStep) == 0
+			if isDrawn && slices.ContainsFunc(values, func(truth any) bool { return how.spoil(f, truth, values) != nil }) {
+				cases = append(cases, &wrongBooks{f, how, fmt.Sprint(len(cases))})
+			}
+		}
+	}
+	slices.SortFunc(cases, func(a, b *wrongBooks) int { return strings.Compare(fmt.Sprint(*a), fmt.Sprint(*b)) })
+	return cases
+}
