@@ -43,8 +43,13 @@ func TestOnePeerShowsThatACopyRanDuringAShortAbsence(t *testing.T) {
 
 func TestAKeeperProvesNoStartAfterACopyThatNoPeerRemembers(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S578", `lacks the copy's plans is proven by "keeper"`)
 	failOver(t, "kill", "{at: 9.1, for: 0.2, who: {ids: [2, 3, 4]}, do: kill}")
+}
+
+func TestAKeeperProvesNoStartAfterACopyWhosePeersAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "S578", `lacks the copy's plans is proven by "keeper"`)
+	failOver(t, "kill", "{at: 9.1, for: 1.5, who: {ids: [2, 3, 4]}, do: kill}")
 }
 
 // forgingLinks change each token that they send, so that it names another keeper.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
@@ -45,6 +46,8 @@ type Tokens struct {
 	now    func() time.Time
 	send   func(to cluster.OperatorID, frame []byte)
 
+	changed chan struct{}
+
 	mu    sync.Mutex
 	peers map[cluster.OperatorID]heldTokens
 }
@@ -59,7 +62,10 @@ func NewTokens(s *Stamps, identity ed25519.PrivateKey, now func() time.Time, sen
 		s.link.Page.since.CompareAndSwap(0, now().UnixNano())
 		s.beginsAnew = func() { s.link.Page.since.Store(now().UnixNano()) }
 	}
-	return &Tokens{stamps: s, key: derive(identity, "token"), now: now, send: send, peers: map[cluster.OperatorID]heldTokens{}}
+	return &Tokens{
+		stamps: s, key: derive(identity, "token"), now: now, send: send,
+		changed: make(chan struct{}, 1), peers: map[cluster.OperatorID]heldTokens{},
+	}
 }
 
 func (t *Tokens) seal(keeper uint64, at int64) token {
@@ -102,6 +108,7 @@ func (t *Tokens) hold(peer cluster.OperatorID, given token) (other token) {
 		held.other = held.last
 	}
 	t.peers[peer] = heldTokens{given, held.other}
+	wait.Signal(t.changed)
 	return held.other
 }
 

@@ -25,6 +25,7 @@ import (
 const (
 	ConfigFile = "config.yaml"
 	RecordFile = "record.json"
+	TokensFile = "peers.tokens"
 	PoolsDir   = "pools"  // the definitions of the pools that it serves
 	RelaysDir  = "relays" // the records of operators through which a pool can first reach it
 	DataDir    = "data"   // the slashing store

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"io"
+	"path/filepath"
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
@@ -36,7 +37,14 @@ func (o *operator) pinnedTPM() keeper.TPM {
 func (o *operator) openStamps() (io.Closer, error) {
 	o.stamps = keeper.NewStamps(o.store, o.shareDB.Contents().Identity, o.controls.Keeper, o.pinnedTPM())
 	o.tokens = keeper.NewTokens(o.stamps, o.shareDB.Contents().Identity, o.seams.Now, o.sendToken)
+	if err := o.tokens.Load(filepath.Join(o.dir, TokensFile)); err != nil {
+		o.warnOfTokens(err)
+	}
 	return leaving{o}, nil
+}
+
+func (o *operator) warnOfTokens(err error) {
+	o.log.Warn("we cannot keep our peers' tokens on the disk, so we may fail to show a peer that a copy of it has run", "error", err)
 }
 
 func (o *operator) sendToken(to cluster.OperatorID, frame []byte) {
