@@ -15,6 +15,8 @@ type Proof struct {
 	Keeper, TPM  Match
 	// Revoked comes with the keeper's stamp. Only a plan for a later epoch shows a pass of the start check.
 	Revoked duty.Epoch
+	// Withdrawn takes back an earlier proof of the same start.
+	Withdrawn bool
 }
 
 // Match says whether one place has a stamp of just the plans in the store.
@@ -34,7 +36,12 @@ const (
 
 // HearProof takes the answer for which Config.AwaitsProofs has each start wait. It ignores one for an earlier start.
 func (m *Machine) HearProof(proof Proof) {
-	if proof.Start == m.Clock.Starts() && !m.since.placed {
+	switch {
+	case proof.Start != m.Clock.Starts():
+	case proof.Withdrawn:
+		m.Clock.Restart()
+		m.start("a peer shows that a copy of this operator has run")
+	case !m.since.placed:
 		m.since.proof = &proof
 		m.keepTime()
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -17,6 +18,8 @@ type Stamper interface {
 	Stamp(digest PlanDigest, standsStill bool) error
 	// MayPlan reports whether Stamp can be expected to succeed. It must not wait.
 	MayPlan() bool
+	// MayPlanWith reports whether our start's proof holds for a committee's keys. It must not wait.
+	MayPlanWith(members []cluster.OperatorID) bool
 	// Revoke says that no plan up to an epoch shows a pass of the start check to a later start. It must not wait.
 	Revoke(through duty.Epoch)
 }
@@ -63,11 +66,11 @@ func (s *Store) StampWith(stamper Stamper, key [32]byte) PlanDigest {
 }
 
 // stagePlan stages an entry with a plan of our own, unless that plan could not be stamped.
-func (s *Store) stagePlan(e entry, standsStill bool) bool {
+func (s *Store) stagePlan(e entry, members []cluster.OperatorID, standsStill bool) bool {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	if s.stamping.stamper != nil {
-		if !s.stamping.stamper.MayPlan() {
+		if !s.stamping.stamper.MayPlan() || !s.stamping.stamper.MayPlanWith(members) {
 			return false
 		}
 		old := s.table.find(e.validator)

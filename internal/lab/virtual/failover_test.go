@@ -46,10 +46,28 @@ func TestAKeeperProvesNoStartAfterACopyThatNoPeerRemembers(t *testing.T) {
 	failOver(t, "kill", "{at: 9.1, for: 0.2, who: {ids: [2, 3, 4]}, do: kill}")
 }
 
-func TestAKeeperProvesNoStartAfterACopyWhosePeersAreOutOfReach(t *testing.T) {
+// The copy has planned slots 8 to 11. Operator 4 stays down, so operator 1 can adopt no plan for them.
+func TestAWorkerThatWasAwayPlansNothingUntilItHasHeardItsPeers(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"pause", "kill"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			scenario := `{validators: 4, slots: 16, slots_per_epoch: 4, proposal_share: 0, events: [
+				{at: 6.2, for: 3.5, who: {ids: [1]}, only: worker, do: ` + fault + `}, {at: 7, for: 2, who: {ids: [1]}, do: twin},
+				{at: 9.1, for: 1.1, who: {ids: [2, 3]}, do: kill}, {at: 9.1, who: {ids: [4]}, do: kill}]}`
+			virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
+				n.ExpectNoneLanded(11, 12)
+				n.ExpectAllLanded(12, 16)
+			})
+		})
+	}
+}
+
+// Only operator 2 has met the copy, and is gone. Operator 3 stands for a liar, which could have met it and not say so.
+func TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "S578", `lacks the copy's plans is proven by "keeper"`)
-	failOver(t, "kill", "{at: 9.1, for: 1.5, who: {ids: [2, 3, 4]}, do: kill}")
+	failOver(t, "kill", "{at: 6.5, for: 2.6, who: {ids: [3, 4]}, do: kill}, {at: 9.1, who: {ids: [2]}, do: kill}")
 }
 
 // forgingLinks change each token that they send, so that it names another keeper.

@@ -27,6 +27,8 @@ type Stamps interface {
 	NoteTwin()
 	Waiting(now time.Duration)
 	WasAway(now time.Duration) bool
+	NoteAbsence()
+	Disproved() bool
 	Expect(now, due time.Duration)
 }
 
@@ -34,7 +36,7 @@ type Stamps interface {
 type stamping struct {
 	asked, answered, placed uint64
 	agreed, borneOut        uint64
-	signs                   uint64
+	signs, withdrawn        uint64
 }
 
 // keepStamps tells the stamps what the last step has found. The next step is due by the monotonic clock.
@@ -50,6 +52,11 @@ func (d *Driver) keepStamps(state *engine.State, now, due time.Duration) {
 		stamps.Expect(now, due)
 	} else if s.asked == s.answered {
 		d.askForProof()
+	}
+	if s.answered == start && s.withdrawn != start && stamps.Disproved() {
+		s.withdrawn = start
+		withdrawal := engine.Proved{Proof: recovery.Proof{Start: start, Withdrawn: true}}
+		d.platform.Go(keeperPatience, func(context.Context) {}, func() { d.step(withdrawal) })
 	}
 	if state.Placed && s.placed != start {
 		s.placed = start
@@ -82,6 +89,7 @@ func (d *Driver) askForProof() {
 	var pause time.Duration
 	if d.folder.Stamps.WasAway(d.clock.Now().Mono) {
 		pause = tokenWait
+		d.folder.Stamps.NoteAbsence()
 	}
 	d.platform.Go(pause+keeperPatience, func(ctx context.Context) {
 		wait.Sleep(ctx, pause)

@@ -12,7 +12,8 @@
 //     a node's jump or veto, a block from the future, or a twin. There is then none until the worker has gone through a start.
 //   - It is also forgotten when the operator may have been given up: after a minute in which no worker has run, and when
 //     a worker dies overdue. A shorter stall of the worker alone is a start too, but keeps the stamp, unless a peer
-//     shows that a copy has run meanwhile: see [Tokens].
+//     shows that a copy has run meanwhile: see [Tokens]. After an absence of over two seconds, a key gets no plan until
+//     2f of its other members have been heard on that. A copy that shows later makes a new start, which is not proven.
 //   - A TPM may hold the stamp too. Before each plan is written, the TPM is up to date or blank. To spare its flash, it
 //     holds a stamp only while the source stands still, and after a stop. It takes a new doubt epoch only once a
 //     committee has agreed on a vote since the start. A twin takes the stamp from the TPM too. The TPM is read before each

@@ -34,6 +34,7 @@ type Page struct {
 	watched atomic.Bool   // the keeper ends the stamp of a worker that is missing, or that has died overdue
 	number  atomic.Uint64 // stands for the keeper in its workers' tokens
 	since   atomic.Int64  // the last start that the keeper did not prove, in Unix nanoseconds
+	wasAway atomic.Bool   // a copy may have run since that start
 
 	passesFrom atomic.Uint64 // as in Stamps
 	passesSeal atomic.Uint64 // the digest's first word as of that, since a worker of v0.3.0 changes only the digest

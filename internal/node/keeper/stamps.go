@@ -27,6 +27,7 @@ type Link struct {
 type Stamps struct {
 	link       *Link         // nil with no keeper
 	chip       *chip         // nil with no TPM
+	tokens     *Tokens       // nil until NewTokens
 	alarmAt    time.Duration // belongs to the caller of Expect
 	beginsAnew func()        // called at each start that the keeper does not prove
 

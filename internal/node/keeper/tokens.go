@@ -16,9 +16,9 @@ import (
 
 // Layout: A keeper's token
 //
-// The frame is the tag 0x81, a kind (1; 1 is the sender's own token, and 2 one that it hands back), a number that stands for
-// the keeper (8), the time in Unix nanoseconds (8), and an HMAC-SHA256 (32) of those two that only the operator can check.
-// It goes only to peers of link version 11 or later. v0.3.0 drops it.
+// The frame is the tag 0x81, a kind (1; 1 is the sender's own token, 2 one that it hands back, and 3 the receiver's, which ends
+// an answer), a number that stands for the keeper (8), the time in Unix nanoseconds (8), and an HMAC-SHA256 (32) of those two
+// that only the operator can check. It goes only to peers of link version 11 or later. v0.3.0 drops it.
 
 const (
 	// TokenTag begins a token's frame. On a link of a version before TokenVersion, it begins a frame of the old log.
@@ -28,6 +28,7 @@ const (
 
 	ownToken      = 1
 	returnedToken = 2
+	endOfAnswer   = 3
 )
 
 // token says that a worker of one keeper ran at some time.
@@ -48,8 +49,9 @@ type Tokens struct {
 
 	changed chan struct{}
 
-	mu    sync.Mutex
-	peers map[cluster.OperatorID]heldTokens
+	mu        sync.Mutex
+	peers     map[cluster.OperatorID]heldTokens
+	questions map[cluster.OperatorID]question
 }
 
 // heldTokens are a peer's last token, and its last from another keeper than that one's.
@@ -62,10 +64,11 @@ func NewTokens(s *Stamps, identity ed25519.PrivateKey, now func() time.Time, sen
 		s.link.Page.since.CompareAndSwap(0, now().UnixNano())
 		s.beginsAnew = func() { s.link.Page.since.Store(now().UnixNano()) }
 	}
-	return &Tokens{
+	s.tokens = &Tokens{
 		stamps: s, key: derive(identity, "token"), now: now, send: send,
-		changed: make(chan struct{}, 1), peers: map[cluster.OperatorID]heldTokens{},
+		changed: make(chan struct{}, 1), peers: map[cluster.OperatorID]heldTokens{}, questions: map[cluster.OperatorID]question{},
 	}
+	return s.tokens
 }
 
 func (t *Tokens) seal(keeper uint64, at int64) token {
@@ -83,6 +86,7 @@ func (t *Tokens) Linked(peer cluster.OperatorID) {
 	if link := t.stamps.link; link != nil {
 		keeper = link.Page.number.Load()
 	}
+	t.noteQuestion(peer, func(q *question) { q.askedAt = time.Now() })
 	t.send(peer, frameOf(ownToken, t.seal(keeper, t.now().UnixNano())))
 }
 
@@ -91,10 +95,14 @@ func (t *Tokens) Frame(from cluster.OperatorID, frame []byte) {
 	switch {
 	case len(frame) != 2+len(token{}):
 	case frame[1] == ownToken:
+		t.noteQuestion(from, func(q *question) { q.hasTokens = true })
 		if other := t.hold(from, token(frame[2:])); other != (token{}) {
 			t.send(from, frameOf(returnedToken, other))
 			t.send(from, frameOf(returnedToken, token(frame[2:]))) // for a worker that hangs, and still has its link
 		}
+		t.send(from, frameOf(endOfAnswer, token(frame[2:])))
+	case frame[1] == endOfAnswer:
+		t.noteQuestion(from, func(q *question) { q.answered = true })
 	case frame[1] == returnedToken && t.showsACopy(token(frame[2:])):
 		t.stamps.NoteTwin()
 	}

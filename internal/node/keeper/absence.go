@@ -1,0 +1,81 @@
+package keeper
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+)
+
+// After an absence, a copy may have planned. No vote is made without 2f other members, so it costs next to nothing to
+// hear their tokens before a plan is written.
+
+// oldPeerWait is how long a peer may be silent about tokens before it counts as one of v0.3.0, which has none.
+const oldPeerWait = time.Second
+
+// question is how far a peer has answered our token.
+type question struct {
+	askedAt   time.Time
+	hasTokens bool // it has given us its own
+	answered  bool // since our last absence
+}
+
+func (q question) isSettled() bool {
+	return q.answered || !q.hasTokens && !q.askedAt.IsZero() && time.Since(q.askedAt) >= oldPeerWait
+}
+
+func (t *Tokens) noteQuestion(peer cluster.OperatorID, change func(*question)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	q := t.questions[peer]
+	change(&q)
+	t.questions[peer] = q
+}
+
+// askAgain is for a worker that wakes, and may still have its links.
+func (t *Tokens) askAgain() {
+	t.mu.Lock()
+	peers := slices.Sorted(maps.Keys(t.questions))
+	t.mu.Unlock()
+	for _, peer := range peers {
+		t.noteQuestion(peer, func(q *question) { q.answered = false })
+		t.Linked(peer)
+	}
+}
+
+func (t *Tokens) hasHeardEnough(members []cluster.OperatorID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	heard := 0
+	for _, member := range members {
+		if t.questions[member].isSettled() {
+			heard++
+		}
+	}
+	return heard >= 2*cluster.Tolerated(len(members))
+}
+
+// NoteAbsence has the keeper's proofs rest on the peers' tokens too, until the stamp ends. Call it before Prove.
+func (s *Stamps) NoteAbsence() {
+	if s.link != nil && s.tokens != nil {
+		s.link.Page.wasAway.Store(true)
+		s.tokens.askAgain()
+	}
+}
+
+func (s *Stamps) restsOnTokens() bool {
+	return s.link != nil && s.tokens != nil && s.link.Page.wasAway.Load()
+}
+
+// Disproved reports whether a copy has shown since the keeper proved our start. No plan is then written until the next start.
+func (s *Stamps) Disproved() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.twinned && s.restsOnTokens()
+}
+
+// MayPlanWith implements slashing.Stamper.
+func (s *Stamps) MayPlanWith(members []cluster.OperatorID) bool {
+	return !s.restsOnTokens() || s.tokens.hasHeardEnough(members) && !s.Disproved()
+}
