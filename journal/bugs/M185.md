@@ -1,10 +1,24 @@
-# M185: A committee that restarts while its switch is overdue signs nothing until the handover
+# M185: a committee that restarted while its switch was overdue signed nothing until the handover
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed for a switch that is not justified, and for every proven start. An unproven start beside a justified switch is [M942](M942.md).
 
-**What happens.** A move is logged, finality stops, and over f members restart once its first epoch is near or past. Their views show the switch, so they are not cleared, although nobody has handed over.
-[The eleventh check](../evidence/eleventh-check.md) lost 18 eligible votes in that way.
+**Found by** [the eleventh check](../evidence/eleventh-check.md), which lost 18 eligible votes.
 
-**Why it is not fixed.** A restored member cannot tell from the log whether it has handed over. Views that also showed the switch not to be final might clear it, since a handover needs finality. A lagging node shows the same, and that rule was not searched.
+**How it showed.** A move was logged, finality stopped, and over f members restarted once its first epoch was near. Their views showed the switch, so they were not cleared, although nobody had handed over.
 
-**Tests.** Marked as expected to fail: `TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn` (`internal/lab/virtual`).
+**Cause.** A restored member cannot tell from the log whether it has handed over.
+
+**Fix.** A handover needs finality, and a checkpoint is justified an epoch before it is final. So a switch does not count if the member and 2f others each find, as of the start epoch, that no justified checkpoint has it. A [proven start](../decisions/kept-pass.md) keeps its pass in any case.
+
+| Simpler rule | Why it slashes | Control in `model/chainlog` |
+|---|---|---|
+| The execution node calls the switch not final | Its finalised block can stand still, as in [W513](W513.md) | `stallByOneNode` |
+| The switch is not final, though it may be justified | The answer may be from earlier in the start epoch | `stallByFinality` |
+| The beacon node's head may be old | A stuck node shows no justification | `oldStall` |
+| The head is busy, as for a view | A fork may have been left an epoch later than one that lacks the switch | `sparseStall` |
+
+The head must therefore be busy since the epoch before the start, with an eighth of an epoch's blocks to spare. By the binomial distribution, a given head of a fork with a third of the stake has that under 1 time in 1,500.
+
+**Cost.** An optional field in the answer to a start, which v0.3.0 ignores and does not give. While a view has records that are not final, each answer takes up to four small requests.
+
+**Tests.** `TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn`, `TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue`, `TestASwitchThatOnlySeemsOverdueClearsNoRestoredMember`, `TestARecordIsUnjustifiedOnlyPastTheCheckpointOfABusyChain`, and the mutants whose names begin with `overdue-`.

@@ -17,7 +17,9 @@ After a refusal the status used to go on advising a vouch there. It now sends th
 
 The same events lose nothing under BLS, or if others propose half of the blocks.
 
-**Why it is not fixed.** The rule on blocks keeps a member from trusting a fork that finality has left. A chain that has stopped looks the same to it. A clearing for blocks alone would not help either: a pool with most of the blocks has most of the stake, so nothing finalises without its votes, and two members with no store cannot vote without finality. No pool proposes so many of a public network's blocks.
+**What is fixed.** A start that the keeper proves [keeps its pass](../decisions/kept-pass.md), so crashes and `splitkey restart` no longer stop that chain: `TestCrashesWhileIzarsChainLacksItsBlocksNeedNoVouch`.
+
+**Why the rest is not.** In `model/chainlog`, a view from an old head or a sparse one slashes: the controls `oldHead` and `sparseHead`. The rule on blocks keeps a member from trusting a fork that finality has left. A chain that has stopped looks the same to it. A clearing for blocks alone would not help either: a pool with most of the blocks has most of the stake, so nothing finalises without its votes, and two members with no store cannot vote without finality. No pool proposes so many of a public network's blocks.
 
 **Tests.** Marked as expected to fail: `TestMembersThatRestartWhileIzarsChainLacksTheirBlocksAreCleared` (`internal/lab/virtual`), which is the scenario as it first failed.
 `scenarios/faults/all-duties-across-izar.yaml` has the same events with `proposal_share: 0.5`, and passes. `TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped` plays the table's second row.

@@ -1,13 +1,14 @@
-# M942: a late restart at a handover costs an epoch
+# M942: an unproven start beside a dead member, while a justified switch is due, stops the key until its handover
 
-**Status.** Open.
+**Status.** Fixed for a start that the keeper proves. Open for any other, which no rule among the former members can cure.
 
 **Found by.** A reading of the journal, which had it as an accepted cost.
 
-**How it shows.** The validators miss the epoch in which the new members were to begin.
+**How it shows.** A member is back too late in the handover's epoch, and the validators miss the next one. If finality stops just after the switch is justified, the stop lasts until finality resumes, or until a person vouches.
 
-**Cause.** The two members that run store their signing limits before a third is ready: [the decision](../decisions/members-handover.md).
+**Cause.** The member's view shows the switch, so it is not cleared, and only two others plan. We had first blamed signing limits that the other two store too early. Their logs show that they store none.
 
-**Fix.** Not tried. They could store a limit only once 2f + 1 are ready.
+**Fix.** A proven start [keeps its pass](../decisions/kept-pass.md). After a reboot, the former members see just what they would see had this one and the dead one handed over beside a liar, and had this one been restored. `TestARebootAtADueSwitchLooksLikeARestorePastItsHandover` in `model/startcheck` plays both runs: any pass that saves the epoch in the first slashes in the second.
+A smaller margin before the epoch's end would only move the moment. A promise of 2f + 1 new members to sit an epoch out could tell the runs apart, and was not tried.
 
-**Test.** `TestALateRestartAtAHandoverCostsNoEpoch`.
+**Test.** `TestAWorkerThatIsBackLateAtAHandoverCostsNoEpoch` passes. `TestALateRestartAtAHandoverCostsNoEpoch` is expected to fail.

@@ -78,20 +78,27 @@ type oldPool struct {
 	story                 []string
 }
 
-func (r oldPoolRules) walk(setting oldPoolSetting, f int, seed uint64) *oldPool {
-	const first, last = 5, 16
-	p := &oldPool{oldPoolRules: r, Rand: rand.New(rand.NewPCG(seed, 1)), f: f, epoch: first, signedIn: first}
-	disk := oldDisk{planned: first, voted: first}
+// The epochs of a walk.
+const oldPoolBegins, oldPoolEnds = 5, 16
+
+func (r oldPoolRules) begin(setting oldPoolSetting, f int, seed uint64) *oldPool {
+	p := &oldPool{oldPoolRules: r, Rand: rand.New(rand.NewPCG(seed, 1)), f: f, epoch: oldPoolBegins, signedIn: oldPoolBegins}
+	disk := oldDisk{planned: oldPoolBegins, voted: oldPoolBegins}
 	switch p.oldPoolSetting = setting; {
 	case p.newSeats:
-		disk = oldDisk{tookOffice: first}
+		disk = oldDisk{tookOffice: oldPoolBegins}
 	case p.queued:
-		disk, p.activeFrom = oldDisk{plannedOthers: first}, first+p.IntN(last-first)
+		disk, p.activeFrom = oldDisk{plannedOthers: oldPoolBegins}, oldPoolBegins+p.IntN(oldPoolEnds-oldPoolBegins)
 	}
 	for range 2*f + 1 {
-		p.members = append(p.members, oldMember{oldDisk: disk, images: []oldDisk{disk}, up: true, passed: true, readIn: first})
+		p.members = append(p.members, oldMember{oldDisk: disk, images: []oldDisk{disk}, up: true, passed: true, readIn: oldPoolBegins})
 	}
-	for p.epoch < last && p.broken == "" {
+	return p
+}
+
+func (r oldPoolRules) walk(setting oldPoolSetting, f int, seed uint64) *oldPool {
+	p := r.begin(setting, f, seed)
+	for p.epoch < oldPoolEnds && p.broken == "" {
 		p.step()
 	}
 	return p
@@ -123,10 +130,7 @@ func (p *oldPool) step() {
 		}
 		p.story = append(p.story, oldPoolActs[draw].name)
 	case draw == len(oldPoolActs) && !p.moved && !p.halted:
-		p.moved, p.story = true, append(p.story, "the key moves")
-		for i := range p.f + 1 {
-			p.members[i].limited, p.members[i].revoked = true, p.epoch
-		}
+		p.move()
 	case draw == len(oldPoolActs)+1 && !p.opened:
 		p.opened, p.halted, p.signedIn = true, p.IntN(2) == 0, p.epoch
 		p.story = append(p.story, "the lane opens")
@@ -134,6 +138,13 @@ func (p *oldPool) step() {
 		p.nextEpoch()
 	}
 	p.allWereDown = p.allWereDown || p.halted && !slices.ContainsFunc(p.members, func(m oldMember) bool { return m.up })
+}
+
+func (p *oldPool) move() {
+	p.moved, p.story = true, append(p.story, "the key moves")
+	for i := range p.f + 1 {
+		p.members[i].limited, p.members[i].revoked = true, p.epoch
+	}
 }
 
 func (p *oldPool) restart(m *oldMember) {

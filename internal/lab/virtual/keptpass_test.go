@@ -76,3 +76,31 @@ func TestAProvenStartKeepsNoPassForAVaultFromBeforeTheHandover(t *testing.T) {
 		})
 	}
 }
+
+func TestAWorkerThatIsBackLateAtAHandoverCostsNoEpoch(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, oneSpare(mayMissDuties...), func(n *virtual.Network) {
+		n.Operator(4).Kill()
+		n.RunTo(1)
+		first := n.Pool.DieAtSwitch(replaceFour(5))
+		runInto(n, first-1, -0.1)
+		n.Operator(3).KillWorker()
+		runInto(n, first-1, 3.5)
+		n.Operator(3).Start()
+		n.ExpectAllLanded(n.StartOf(first), 48)
+	})
+}
+
+// The reboots cost the period's blocks, and the crashes fall into that gap. The next period begins in slot 16.
+func TestCrashesWhileIzarsChainLacksItsBlocksNeedNoVouch(t *testing.T) {
+	t.Parallel()
+	const scenario = `{validators: 4, slots: 22, slots_per_epoch: 2, gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0,
+		own_blocks: true, proposal_share: 1, block_kb: 4, spare_ceremonies: true}`
+	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(2.4)
+		restartAll(n, 1, 2)
+		n.RunTo(10.4)
+		crashWorkers(n, 1, 2)
+		n.ExpectAllLanded(18, 22)
+	})
+}
