@@ -14,4 +14,4 @@ Case: none; only a test has shown it
 
 **The cost.** None.
 
-**Tests.** `TestNoLaterViewTakesAHaltBack`, `TestTheEngineHearsOfAHaltWithOrWithoutAView`, and the mutant `view-takes-a-halt-back`.
+**Tests.** `TestNoLaterViewTakesAHaltBack`, `TestTheEngineHearsOfAHaltWithOrWithoutAView`, the control `viewDropsHalt`, and the mutant `view-takes-a-halt-back`.

@@ -14,4 +14,4 @@ Case: unmigrated-restore
 
 **The cost.** In an unmigrated pool, a committee with over f members away for longer waits for `pool migrate` or a vouch.
 
-**Tests.** `TestBeforeTheMigrationViewsPassOnlyAKeyInRecentUse`, `TestEachReleasesFoldersOpenSignMigrateAndReshare`, `TestWhatShowsAKeyOfTheOldLogInRecentUse`, the control `viewPassesIdle`, and the mutant `old-release-passes-an-idle-key`.
+**Tests.** `TestBeforeTheMigrationViewsPassOnlyAKeyInRecentUse`, `TestEachReleasesFoldersOpenSignMigrateAndReshare`, `TestWhatShowsAKeyOfTheOldLogInRecentUse`, the control `viewPassesIdle`, and the mutants `view-passes-an-idle-key` and `old-release-passes-an-idle-key`.
