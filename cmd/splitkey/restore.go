@@ -72,6 +72,10 @@ func (o *options) reportRestored(cmd *cobra.Command, restored operator.Restored)
 		result.Pools = append(result.Pools, definition.Name)
 	}
 	cli.Return(cmd, result)
+	if restored.WasCut {
+		cmd.PrintErrf("WARNING: The file ends before its vault's last saves, so it holds the state before those, less %s. "+
+			"Use a whole backup if you have one. Otherwise the status will ask the pools for a refresh.\n", cli.Counted(restored.LostShares, "share"))
+	}
 	if restored.Unchanged {
 		cli.Say(cmd, "The folder %s has the operator %s already, with all shares of this backup that are still of use. "+
 			"Nothing was changed.", o.dir, result.Name)

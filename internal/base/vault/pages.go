@@ -161,7 +161,7 @@ type storedChange struct {
 	firstSecrets, end uint32
 }
 
-// openData reads the change that begins at a page of the file.
+// openData reads the change that begins at a page of the file. If the file ends within its secrets, only its end is set.
 func (s *sealer) openData(file []byte, page uint32) (c storedChange, intact bool) {
 	rest := file[offsetOf(page):]
 	room := uint32(len(rest) / pageSize)
@@ -174,8 +174,11 @@ func (s *sealer) openData(file []byte, page uint32) (c storedChange, intact bool
 	}
 	plain, _ := s.open(rest[countSize:offsetOf(count)], dataPart, page)
 	var head dataHead
-	if _, err := binary.Decode(plain, order, &head); err != nil || head.SecretPages > room-count {
+	if _, err := binary.Decode(plain, order, &head); err != nil {
 		return c, false
+	}
+	if head.SecretPages > room-count {
+		return storedChange{end: page + count + head.SecretPages}, false
 	}
 	plain = plain[dataHeadSize:]
 	listSize := countSize * int(head.LeftPages)

@@ -217,7 +217,10 @@ func (shares sharesByName) find(name vault.SecretName) *tbls.SecretKey {
 }
 
 // replay returns the state after all of a vault's changes.
-func replay(opened *vault.Opened) (c *Contents, err error) {
+func replay(opened *vault.Opened) (*Contents, error) { return replayWith(opened, func(*Contents) {}) }
+
+// replayWith lets repair remove each erasedShare that no change has.
+func replayWith(opened *vault.Opened, repair func(*Contents)) (c *Contents, err error) {
 	shares := make(sharesByName, len(opened.Secrets))
 	for i := range opened.Secrets {
 		if shares[opened.Secrets[i].Name()], err = tbls.SecretKeyFromBytes(opened.Secrets[i][:]); err != nil {
@@ -230,6 +233,7 @@ func replay(opened *vault.Opened) (c *Contents, err error) {
 			return nil, err
 		}
 	}
+	repair(c)
 	for _, v := range c.Validators {
 		if slices.ContainsFunc(v.Generations, func(held CertifiedShare) bool { return held.Share == erasedShare }) {
 			return nil, errMisfit

@@ -36,6 +36,9 @@ type Restored struct {
 	Unchanged bool
 	// TPMFault is why this machine lacks the TPM to which the operator is bound, or nil.
 	TPMFault error
+	// WasCut says that the backup is a copy of a vault that lacks its last saves. Those have taken LostShares with them.
+	WasCut     bool
+	LostShares int
 }
 
 // Restore makes the folder. It writes the vault last, so an interrupted restore starts no operator, and can be repeated.
@@ -43,11 +46,8 @@ type Restored struct {
 // The folder gets no slashing store. So no stamp matches it, and nobody can confirm the disk for a validator until the
 // operator has caught up and attested for it.
 func (r Restoration) Restore() (restored Restored, err error) {
-	sealed, err := os.ReadFile(r.Backup)
+	sealed, restored, err := r.read()
 	if err != nil {
-		return restored, err
-	}
-	if restored.Contents, err = sharedb.Read(disk.AlreadyRead(r.Backup, sealed), filepath.Base(r.Backup), r.Password); err != nil {
 		return restored, err
 	}
 	if restored.Unchanged, err = r.isDone(sealed, restored.Contents); restored.Unchanged || err != nil {
@@ -73,6 +73,21 @@ func (r Restoration) Restore() (restored Restored, err error) {
 		return restored, err
 	}
 	return restored, disk.Save(r.path(sharedb.File), sealed)
+}
+
+// read returns the vault to write, and what it holds.
+func (r Restoration) read() (sealed []byte, restored Restored, err error) {
+	if sealed, err = os.ReadFile(r.Backup); err != nil {
+		return nil, restored, err
+	}
+	name := filepath.Base(r.Backup)
+	restored.Contents, err = sharedb.Read(disk.AlreadyRead(r.Backup, sealed), name, r.Password)
+	if restored.WasCut = errors.Is(err, vault.ErrDamaged) && !vault.IsUnpaged(sealed); restored.WasCut {
+		if sealed, restored.LostShares, err = sharedb.Salvage(disk.AlreadyRead(r.Backup, sealed), name, r.Password); err == nil {
+			restored.Contents, err = sharedb.Read(disk.AlreadyRead(r.Backup, sealed), name, r.Password)
+		}
+	}
+	return sealed, restored, err
 }
 
 func (r Restoration) path(name string) string { return filepath.Join(r.Dir, name) }

@@ -1,0 +1,45 @@
+package sharedb
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/vault"
+)
+
+// Salvage makes a whole backup of a copy that vault.SalvagePaged opens, and counts the shares that the copy has lost.
+func Salvage(fs disk.FS, name string, password vault.Password) (sealed []byte, lost int, _ error) {
+	file, opened, err := vault.SalvagePaged(fs, name, kind, password)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer opened.Wipe()
+	c, err := replayWith(opened, func(c *Contents) { lost = c.dropErasedShares() })
+	if err != nil {
+		return nil, 0, fmt.Errorf("%s: %w: %w", name, vault.ErrVersion, err)
+	}
+	whole := c.whole()
+	defer clear(whole.Added)
+	sealed, err = file.Copy(whole)
+	return sealed, lost, err
+}
+
+func (c *Contents) dropErasedShares() (dropped int) {
+	for key, v := range c.Validators {
+		newest, count := *v.Newest(), len(v.Generations)
+		if newest.Share == erasedShare {
+			newest.Share = nil
+			dropped++
+		}
+		v.Generations = append(slices.DeleteFunc(v.Generations[:count-1], func(s CertifiedShare) bool { return s.Share == erasedShare }), newest)
+		c.Validators[key], dropped = v, dropped+count-len(v.Generations)
+	}
+	for digest, p := range c.Pending {
+		if p.Share == erasedShare {
+			delete(c.Pending, digest)
+			dropped++
+		}
+	}
+	return dropped
+}
