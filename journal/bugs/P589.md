@@ -1,6 +1,6 @@
-# P589: a key that one pool has stopped cannot be imported at the same operators
+# P589: a key that one pool had stopped could not be imported at the same operators
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed.
 
 Case: stopped-key-is-refused-for-another-pool
 
@@ -8,10 +8,12 @@ Case: stopped-key-is-refused-for-another-pool
 
 **How it showed.** The second pool's import paid for its claim, and failed at each member of the first committee.
 
-**Cause.** A vault has one record for each key, and keeps a stop's certificate for good, to stop a former peer that is back from an old disk.
+**Cause.** A vault has one record for each key, and kept a stop's certificate there for good, to stop a former peer that is back from an old disk.
 
-**Fix.** Not tried. The vault needs that certificate beside the new pool's shares, which is a new format and a new rule for the models. The refusal now names the way out.
+**Fix.** Once a member has the stop's certificate and has erased its shares, the next pool's certificate takes the record. The stop moves into a list beside it, from which the first pool and former peers still get it. Its watermark becomes a part of the key's history.
 
-**Cost.** None.
+The new generations have the old ones' numbers. So a signing limit in memory now names its pool, and the first start check, plans and lowest source of such a key begin afresh. To treat the change as a start of the whole operator was rejected, since all members would start at once.
 
-**Test.** `TestAMemberTakesAKeyThatItsOtherPoolHasStopped` is marked as expected to fail.
+**Cost.** One more field in the vault, which v0.3.0 keeps and ignores. A member still refuses a key that v0.2.0 stopped, since a takeover could drop that stop, or of which it has a leanXMSS key.
+
+**Test.** `TestAMemberTakesAKeyThatItsOtherPoolHasStopped` and the two beside it, `TestAStoppedKeySignsForAnotherPoolAtTheSameOperators`, and the model's `successions`.

@@ -69,6 +69,8 @@ var planted = map[string]string{
 	"skipsOpening":           "import-check-skips-its-first-epochs",
 	"unreadIsQuiet":          "import-check-takes-unread-for-quiet",
 	"migrationClaimsNothing": "claim-not-at-the-migration",
+	"beforeStop":             "next-pool-before-the-stop",
+	"forgetsStop":            "next-pool-forgets-the-stop",
 	"repeatClaimsNothing":    "claim-not-for-an-old-import",
 	"passesOnOldReading":     "import-check-on-an-old-reading",
 	"unreadLogIsEmpty":       "import-takes-an-unread-log-for-empty",
@@ -191,7 +193,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, openings{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, standings{}, lineages{}} {
+	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, openings{}, successions{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, standings{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

@@ -29,3 +29,10 @@ func TestOpenings(t *testing.T) {
 	expect(t, "skipsOpening", openings{skipsOpening: true}, faultsPassNothing)
 	expect(t, "unreadIsQuiet", openings{unreadIsQuiet: true}, faultsPassNothing)
 }
+
+func TestSuccessions(t *testing.T) {
+	expect(t, "the rules", successions{}, holds)
+	expect(t, "the next pool", successions{}, signsForTheNext)
+	expect(t, "beforeStop", successions{beforeStop: true}, onePoolAtATime)
+	expect(t, "forgetsStop", successions{forgetsStop: true}, onePoolAtATime)
+}

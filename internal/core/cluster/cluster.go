@@ -42,6 +42,8 @@ type Validator struct {
 	Vouched duty.Epoch `json:"-"`
 	// OfOldLog says that the generation is from before its pool's migration, which may be yet to come.
 	OfOldLog bool `json:"-"`
+	// HadOtherPool says that we have served the key for an earlier pool, whose generations had the same numbers.
+	HadOtherPool bool `json:"-"`
 
 	Index     duty.ValidatorIndex `json:"index"`
 	PublicKey tbls.PublicKey      `json:"pubkey"`

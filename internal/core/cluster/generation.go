@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -71,4 +72,12 @@ func (c *Cluster) During(index duty.ValidatorIndex, e duty.Epoch) (current *Vali
 		return nil
 	}
 	return current
+}
+
+// Keys is a set of validators' keys.
+type Keys map[tbls.PublicKey]bool
+
+// DeleteGenerations deletes every generation of some keys from a map.
+func DeleteGenerations[V any](of map[GenerationID]V, keys Keys) {
+	maps.DeleteFunc(of, func(id GenerationID, _ V) bool { return keys[id.PublicKey] })
 }

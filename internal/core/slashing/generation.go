@@ -23,6 +23,16 @@ func (g *Guard) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) er
 	return nil
 }
 
+// limitedGeneration names the pool too, since a key that one pool has stopped may come back in another.
+type limitedGeneration struct {
+	pool [32]byte
+	cluster.GenerationID
+}
+
+func limitedOf(v *cluster.Validator) limitedGeneration {
+	return limitedGeneration{v.Pool, v.GenerationID()}
+}
+
 // SetSigningLimit ends a generation at exactly this limit, or fails as CheckSigningLimit does. A limit never rises.
 // The guard forgets the limit at a restart, so it must be in the share database before anyone else hears of it.
 func (g *Guard) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
@@ -31,11 +41,11 @@ func (g *Guard) SetSigningLimit(v *cluster.Validator, limit duty.Watermark) erro
 	if err := g.CheckSigningLimit(v, limit); err != nil {
 		return err
 	}
-	earlier, limited := g.limits[v.GenerationID()]
+	earlier, limited := g.limits[limitedOf(v)]
 	if limited {
 		limit = limit.Min(earlier)
 	}
-	g.limits[v.GenerationID()] = limit
+	g.limits[limitedOf(v)] = limit
 	return nil
 }
 
@@ -46,5 +56,5 @@ func (g *Guard) inGeneration(v *cluster.Validator, s duty.Slot, m duty.Message) 
 		return !b.HasSigningLimit() || !b.EndedBefore(epoch) && b.SigningLimit.Max(WatermarkAfter(m)) == b.SigningLimit
 	}
 	return epoch >= v.LowWatermark.Target && Admits(v.LowWatermark, m) && under(v.GenerationBounds) &&
-		under(cluster.GenerationBounds{SigningLimit: g.limits[v.GenerationID()]})
+		under(cluster.GenerationBounds{SigningLimit: g.limits[limitedOf(v)]})
 }

@@ -31,10 +31,10 @@ type Guard struct {
 	latestEpoch   duty.Epoch
 	adopted       map[cluster.GenerationID]Plan
 	lowestSources map[cluster.GenerationID]LowestSource
-	limits        map[cluster.GenerationID]duty.Watermark // from SetSigningLimit
-	views         map[[32]byte]View                       // by pool
-	beyondDoubt   map[cluster.GenerationID]bool           // from Clear
-	unlessEnded   map[cluster.GenerationID]bool           // from ClearUnlessEnded
+	limits        map[limitedGeneration]duty.Watermark // from SetSigningLimit
+	views         map[[32]byte]View                    // by pool
+	beyondDoubt   map[cluster.GenerationID]bool        // from Clear
+	unlessEnded   map[cluster.GenerationID]bool        // from ClearUnlessEnded
 	startEpoch    duty.Epoch
 	keptAfter     duty.Epoch              // from KeepPasses
 	vouchedIn     map[[32]byte]duty.Epoch // from NoteVouch, by pool
@@ -45,7 +45,7 @@ type Guard struct {
 
 // NewGuard returns a guard that allows nothing until OpenFrom is called.
 func NewGuard(store *Store, chain *duty.Chain) *Guard {
-	g := &Guard{store: store, chain: chain, limits: map[cluster.GenerationID]duty.Watermark{}}
+	g := &Guard{store: store, chain: chain, limits: map[limitedGeneration]duty.Watermark{}}
 	g.lowestSources = map[cluster.GenerationID]LowestSource{}
 	g.tenures = map[tenureID]*tenure{}
 	g.Close()

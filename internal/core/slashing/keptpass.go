@@ -38,6 +38,9 @@ func (g *Guard) keepsPass(v *cluster.Validator) bool {
 	if !plan.cleared || plan.generation != v.Generation || g.chain.EpochOf(plan.Slot) <= g.keptAfter {
 		return false
 	}
+	if v.HadOtherPool && g.chain.EpochOf(plan.Slot) < v.LowWatermark.Target {
+		return false // the plan is of the earlier pool's generation
+	}
 	view := g.views[v.Pool]
 	if v.OfOldLog && !view.Head.Opened && view.Head.LeaseEnd == 0 {
 		return false // the start has forgotten when our lease ends

@@ -54,7 +54,7 @@ func (c *Contents) BareLimits(pool manifest.Digest) (keys int) {
 		if name.pool != pool {
 			continue
 		}
-		if v, known := c.Validators[name.key]; !known || v.Newest().Pool != pool {
+		if _, known := c.Of(pool, name.key); !known {
 			keys++
 		}
 	}

@@ -112,6 +112,10 @@ func (c *Contents) NewsFor(key tbls.PublicKey, generations uint32) []*manifest.C
 	if !known {
 		return nil
 	}
+	return v.newsFor(generations)
+}
+
+func (v ValidatorShares) newsFor(generations uint32) []*manifest.Certificate {
 	newest := &v.Newest().Certificate
 	first := newest
 	consider := func(cert *manifest.Certificate) {

@@ -128,7 +128,7 @@ func (p *PendingShare) isOf(pool manifest.Digest, logged *poolstate.Validator) b
 // SetIzarKey replaces what IzarKeyOf returns. A newcomer gets its part before the handover, and so before its certificate.
 // Until then the part lies with its pending shares.
 func (c *Contents) SetIzarKey(pool manifest.Digest, logged *poolstate.Validator, h *izarkey.Holding) {
-	if _, known := c.Of(pool, logged.PublicKey); known {
+	if v, known := c.Validators[logged.PublicKey]; known && v.Newest().Pool == pool {
 		c.Change(logged.PublicKey, func(v *ValidatorShares) { v.Izar = h })
 		h = nil
 	}

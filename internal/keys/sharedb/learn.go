@@ -117,11 +117,7 @@ func (c *Contents) CheckFits(s *manifest.Sharing) error {
 		return nil
 	}
 	if s.ValidatorParameters != v.Newest().ValidatorParameters || s.ValidatorID != v.Newest().ValidatorID {
-		if v.Newest().IsStop() {
-			return errors.New("we have served this key for a pool that has stopped it: " +
-				"run `splitkey pool discard`, and choose a committee without us")
-		}
-		return errors.New("we serve this key as another validator")
+		return v.checkMayGoTo(s)
 	}
 	same := v.Latest(s.Generation)
 	if same != nil && (!same.Members.Equal(s.Members) || !same.OfOldLog && same.Digest() != s.Digest()) {
@@ -133,7 +129,7 @@ func (c *Contents) CheckFits(s *manifest.Sharing) error {
 // Concerns reports whether we have, or have had, a share of a certificate's validator. Only a dealing proves that a
 // pool has a key, so we store no other certificate: any pool could otherwise claim a key before its owner does.
 func (c *Contents) Concerns(cert *manifest.Certificate) bool {
-	_, known := c.Validators[cert.PublicKey]
+	_, known := c.Of(cert.Pool, cert.PublicKey)
 	_, awaited := c.Pending[cert.Digest()]
 	if known || awaited {
 		return true
@@ -151,7 +147,7 @@ func (c *Contents) IsNews(cert *manifest.Certificate) bool {
 	if !c.Concerns(cert) || c.CheckFits(&cert.Sharing) != nil {
 		return false
 	}
-	v, known := c.Validators[cert.PublicKey]
+	v, known := c.Of(cert.Pool, cert.PublicKey)
 	if !known {
 		return true
 	}
@@ -177,6 +173,9 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 	c.AddPeers(cert.Records...)
 	c.noteCopied(cert.Pool, cert.Reach)
 	c.changeOrAdd(cert.PublicKey, func(v *ValidatorShares) {
+		if len(v.Generations) > 0 && v.Newest().Pool != cert.Pool {
+			v.depart()
+		}
 		if len(v.Generations) == 0 {
 			v.Policies = cert.Policies
 		}

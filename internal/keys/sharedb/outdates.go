@@ -47,7 +47,7 @@ func (c *Contents) keeps(s *CertifiedShare) bool {
 // hasErased goes by our oldest sharing. Erase drops all but the newest, so a share that we lack between two others is
 // one that we never had.
 func (c *Contents) hasErased(s *CertifiedShare) bool {
-	v, known := c.Validators[s.PublicKey]
+	v, known := c.Of(s.Pool, s.PublicKey)
 	if !known {
 		return false
 	}
@@ -63,7 +63,7 @@ func (c *Contents) outdatesPending(p *PendingShare, log Log) bool {
 	if _, share := c.ShareOf(p.PublicKey, p.Digest()); share != nil {
 		return true
 	}
-	if v, known := c.Validators[p.PublicKey]; known && v.Generations[0].replaces(p) {
+	if v, known := c.Of(p.Pool, p.PublicKey); known && v.Generations[0].replaces(p) {
 		return true
 	}
 	// The log's files may be behind the vault, and then lack a switch that the chain has.

@@ -70,6 +70,7 @@ func (c *Contents) Describe(v ValidatorShares, generation uint32) cluster.Valida
 	validator.Numbers = validator.Operators
 	validator.Operators = nil
 	validator.Vouched = c.Pools[latest.Pool].Vouched
+	validator.HadOtherPool = len(v.Departures) > 0
 	validator.OfOldLog = latest.OfOldLog
 	validator.FirstEpoch = latest.FirstEpoch
 	for i := range v.Generations {

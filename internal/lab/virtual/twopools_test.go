@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -101,18 +100,27 @@ func TestNoCheckEndsWhileAnotherPoolProvesAnImportOfTheKey(t *testing.T) {
 
 // otherPool makes a pool of operators 5 to 8, which then serve no other, and opens it with its guardian.
 func otherPool(n *virtual.Network) *coordinator.Pool {
+	for _, o := range n.Operators(5, 6, 7, 8) {
+		if err := os.Remove(must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.json")))[0]); err != nil {
+			n.T.Fatal(err)
+		}
+	}
+	return otherPoolFrom(n, 5)
+}
+
+// otherPoolFrom makes a pool of four operators in a row, has them serve it too, and opens it with its guardian.
+func otherPoolFrom(n *virtual.Network, first uint32) *coordinator.Pool {
 	ours, dir, password := n.Pool.Log().Definition, n.T.TempDir(), vault.PasswordOf("the other pool's")
 	guardian := filepath.Join(n.T.TempDir(), "guardian")
 	definition := must(folder.Init(dir, folder.InitOptions{
 		Definition: manifest.PoolDefinition{
-			Name: "other", Network: ours.Network, ChainSpec: must(operator.LoadRecord(n.Operator(5).Dir)).ChainSpec(), Withdrawal: ours.Withdrawal,
-			Operators: ours.Operators[4:], Policy: ours.Policy,
+			Name: "other", Network: ours.Network, ChainSpec: must(operator.LoadRecord(n.Operator(first).Dir)).ChainSpec(), Withdrawal: ours.Withdrawal,
+			Operators: ours.Operators[first-1:][:4], Policy: ours.Policy,
 		},
 		GuardianFile: guardian, Password: password, GuardianPassword: password, Cost: vault.Light,
 	}))
-	for _, o := range n.Operators(5, 6, 7, 8) {
-		served := must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.json")))
-		if err := errors.Join(os.Remove(served[0]), manifest.Save(secondPoolsFile(o), definition)); err != nil {
+	for _, o := range n.Operators(first, first+1, first+2, first+3) {
+		if err := manifest.Save(secondPoolsFile(o), definition); err != nil {
 			n.T.Fatal(err)
 		}
 	}

@@ -58,7 +58,7 @@ type generationCount struct {
 
 func generationCountOf(c *sharedb.Contents, key tbls.PublicKey) generationCount {
 	count := generationCount{Key: key}
-	if v, known := c.Validators[key]; known {
+	if v, known := c.Validators[key]; known && !c.AwaitsNextPool(key) { // a count names no pool
 		count.Generations = v.Newest().Generation + 1
 		count.Rank = v.Newest().Rank
 		count.Import = v.Current().CheckName()
@@ -160,7 +160,11 @@ func (y *Syncer) compareGenerations(c *sharedb.Contents, from cluster.OperatorID
 	var awaited map[tbls.PublicKey][]manifest.Key
 	for _, theirs := range keyenv.AtMost(counts, generationCountsInFrame) {
 		v, known := c.Validators[theirs.Key]
-		switch ours := generationCountOf(c, theirs.Key); {
+		ours := generationCountOf(c, theirs.Key)
+		if theirs.Import != ours.Import || ours.Import == (manifest.ImportName{}) {
+			newer = append(newer, c.StopsFor(c.Peers[from].Identity, theirs.Key, theirs.Generations)...)
+		}
+		switch {
 		case known && ours.compare(theirs) > 0:
 			newer = append(newer, c.NewsFor(theirs.Key, theirs.Generations)...)
 		case ours.compare(theirs) < 0:

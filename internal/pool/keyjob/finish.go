@@ -218,6 +218,18 @@ func (j *Job) switchQuestion() keyapi.SwitchQuestion {
 	return keyapi.SwitchQuestion{GenerationName: keyapi.GenerationName{ValidatorID: j.ValidatorID, Generation: j.Generation}}
 }
 
+var errHoldsNoShare = errors.New("it holds no share")
+
+// withNoShare returns the members that have said that they hold no share.
+func withNoShare(faults []dkg.Fault) (ids []cluster.OperatorID) {
+	for _, f := range faults {
+		if errors.Is(f.Err, errHoldsNoShare) {
+			ids = append(ids, f.Operator)
+		}
+	}
+	return ids
+}
+
 // commit hands each certificate to its members and former members, and ends the jobs whose members hold enough shares.
 func (r *Runner) commit(conns *calls.Conns, jobs []*Job, isLast map[*Job]bool) {
 	absent := map[*Job]*[]dkg.Fault{}
@@ -231,13 +243,13 @@ func (r *Runner) commit(conns *calls.Conns, jobs []*Job, isLast map[*Job]bool) {
 				case err == nil && answer.Holds:
 					j.Holders = append(j.Holders, id)
 				default:
-					*faults = append(*faults, dkg.Fault{Operator: id, Err: cmp.Or(err, errors.New("it holds no share"))})
+					*faults = append(*faults, dkg.Fault{Operator: id, Err: cmp.Or(err, errHoldsNoShare)})
 				}
 			})
 		}
 	})
 	for _, j := range jobs {
-		err := r.checkHolders(j)
+		err := r.checkHolders(j, *absent[j])
 		if err != nil && !isLast[j] {
 			continue
 		}
@@ -249,11 +261,11 @@ func (r *Runner) commit(conns *calls.Conns, jobs []*Job, isLast map[*Job]bool) {
 }
 
 // checkHolders asks for a threshold of shares. Generation 0 needs every member's, but for an import's that the staker
-// has left out.
-func (r *Runner) checkHolders(j *Job) error {
-	members := j.Certificate.Members
+// has left out, or that its member says is lost. No repeat of the import brings such a one back, and a refresh does.
+func (r *Runner) checkHolders(j *Job, absent []dkg.Fault) error {
+	members, excused := j.Certificate.Members, slices.Concat(r.Without, withNoShare(absent))
 	lacks := func(m manifest.Member) bool {
-		return !slices.Contains(j.Holders, m.ID) && (j.Kind == poolstate.Create || !slices.Contains(r.Without, m.ID))
+		return !slices.Contains(j.Holders, m.ID) && (j.Kind == poolstate.Create || !slices.Contains(excused, m.ID))
 	}
 	switch isShort := len(j.Holders) < members.Threshold() || j.Generation == 0 && slices.ContainsFunc(members, lacks); {
 	case j.Kind == poolstate.Stop || !isShort:

@@ -1,0 +1,14 @@
+package slashing
+
+import "github.com/splitkey/splitkey/internal/core/cluster"
+
+// ForgetGenerations is for keys that come from another pool, and so number their generations anew. No plan or
+// start check of the earlier pool's generations holds for those. The store keeps all that the keys have signed.
+func (g *Guard) ForgetGenerations(keys cluster.Keys) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	cluster.DeleteGenerations(g.adopted, keys)
+	cluster.DeleteGenerations(g.lowestSources, keys)
+	cluster.DeleteGenerations(g.beyondDoubt, keys)
+	cluster.DeleteGenerations(g.unlessEnded, keys)
+}
