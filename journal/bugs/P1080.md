@@ -10,8 +10,8 @@ Case: restored-member-strands-an-import
 
 **Cause.** An import waited for every member's share, but a repeat deals again only if too few are left.
 
-**Fix.** An import no longer waits for a member that answers and holds no share, as long as 2f + 1 hold theirs. It names that member, and `pool refresh`. To deal again was rejected: one liar could then stop a signing key for a new check, as in [M573](M573.md).
+**Fix.** Once the doppelganger check has passed, a repeat with the guardian refreshes such a key. Until then it fails, and says that. A second import was rejected: one liar could then stop a signing key for a new check, as in [M573](M573.md).
 
-**Cost.** None.
+**Cost.** That refresh's gas and time.
 
-**Test.** `TestAnImportEndsAlthoughAMemberIsRestoredAfterItsDealing`.
+**Test.** `TestARepeatedImportGivesARestoredMemberAShare`.

@@ -63,10 +63,10 @@ A validator's key is never replaced. A liar that withheld its signature in two r
 |---|---|
 | take only a certificate that fits our present table | the liar ends a run after one member has overwritten batch 0, and another has not |
 | take only the last one that we signed | the same, one step later |
-| **pledge once all four have stored the whole table** | a later meeting signs the same table. The price is that a restored disk in that moment blocks the charter |
+| **pledge once all four have stored the whole table** | a later meeting signs the same table. A member that is restored in that moment [gets a copy](../bugs/P940.md) |
 
 For the same reason, the pool halts all members before it has any erase, and passes on a certificate that it then finds.
-A thief of the hot key can skip that look. If it erases while only one or two members have the key, that validator gets none. It loses no stake, since that key cannot be proved or registered.
+A thief of the hot key can skip that look, so each member that has signed repeats it. If only one or two members come to have the key all the same, that validator gets none. It loses no stake, since that key cannot be proved or registered.
 
 ## Other choices
 

@@ -112,15 +112,24 @@ func (g *meeting) hold() (*izarkey.Certificate, error) {
 	if !r.Pledged && whole != (manifest.Digest{}) && CheckTable(&r.Charter.Draft, g.TablePath()) != nil {
 		whole = manifest.Digest{} // the table is damaged or older than the record, so a run must make what it lacks
 	}
-	same, err := g.compare(order[:], parameter[:], whole[:])
+	said := order
+	if g.offersTable {
+		said, g.offersTable = offering(order), false
+	}
+	heard, err := g.all.Announce(slices.Concat(said[:], parameter[:], whole[:]))
 	if err != nil {
 		return nil, err
 	}
+	offer := takeOffer(&heard, order)
+	same := sameIn(heard, order[:], parameter[:], whole[:])
 	sameOrder, sameCharter, sameTable := same[0], same[1], same[1] && same[2]
 	switch {
 	case !sameOrder:
 		return nil, errors.New("the members have different orders")
+	case sameCharter && offer != nil && (!r.Pledged || whole == offer.whole):
+		sameTable, err = true, g.passTable(offer)
 	case r.Pledged && !sameTable:
+		g.offersTable = sameCharter && said == order
 		return nil, errors.New("we have signed a certificate, and a member no longer shows its table")
 	case !sameCharter:
 		err = g.charter()
@@ -140,6 +149,10 @@ func (g *meeting) compare(values ...[]byte) (same []bool, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	return sameIn(heard, values...), nil
+}
+
+func sameIn(heard [txmss.Members][]byte, values ...[]byte) (same []bool) {
 	for _, ours := range values {
 		isSame := len(bytes.TrimLeft(ours, "\x00")) > 0
 		for seat := range heard {
@@ -147,7 +160,7 @@ func (g *meeting) compare(values ...[]byte) (same []bool, _ error) {
 		}
 		same = append(same, isSame)
 	}
-	return same, nil
+	return same
 }
 
 // certify needs our whole table in the record. So if one honest member has pledged, all can sign in any later meeting.

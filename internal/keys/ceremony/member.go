@@ -45,6 +45,8 @@ type Member struct {
 	seat    txmss.Seat
 	reveals *vrf.Tree // of the charter, unless that was made before the last start
 	proof   proof
+	// offersTable is set for one meeting, after one in which a member has lacked the table that we have signed.
+	offersTable bool
 
 	mu       sync.Mutex
 	record   record

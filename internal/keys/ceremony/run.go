@@ -36,17 +36,22 @@ func (g *meeting) run() error {
 		return err
 	}
 	g.enter(keyapi.StageCertificate)
-	whole, err := compute(g.ctx, g.Processors, func() (*chartered, error) {
-		tree, hash, err := izarkey.Scan(g.TablePath(), c.parameter(), g.order.Leaves)
+	whole, err := g.withTableAt(c, g.TablePath())
+	if err != nil {
+		return err
+	}
+	return g.update(func(r *record) { r.Charter = whole })
+}
+
+// withTableAt returns a charter with the key and the hash of a whole table.
+func (g *meeting) withTableAt(c *chartered, path string) (*chartered, error) {
+	return compute(g.ctx, g.Processors, func() (*chartered, error) {
+		tree, hash, err := izarkey.Scan(path, c.parameter(), g.order.Leaves)
 		if err != nil {
 			return nil, err
 		}
 		return c.withTable(tree.PublicKey(), hash), nil
 	})
-	if err != nil {
-		return err
-	}
-	return g.update(func(r *record) { r.Charter = whole })
 }
 
 // missing returns the batches that this run must make. Batch 0 is always one, and comes last, since no later run keeps it.

@@ -82,7 +82,9 @@ type CeremonyStanding struct {
 	Possession []byte `codec:"4,proof_of_possession"` // empty until it is made
 	// Incomplete says that it has stored the key, but lacks the newest generation's secrets, or a sound table.
 	Incomplete bool `codec:"5,incomplete"`
-	Unknown    codec.Unknown
+	// GoesOn says that its ceremony is not halted, so that it may be about to store the key.
+	GoesOn  bool `codec:"160,goes_on"`
+	Unknown codec.Unknown
 }
 
 // DescribeLeaves says how many leaves are made, and how long the rest will take at the present speed.

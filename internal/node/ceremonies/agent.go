@@ -266,6 +266,7 @@ func (a *Agent) holding(pool manifest.Digest, validator tbls.PublicKey) *izarkey
 func (a *Agent) Show(pool manifest.Digest, caller manifest.Key, validator tbls.PublicKey) (standing keyapi.CeremonyStanding) {
 	if j := a.find(pool, validator); j != nil && slices.Contains(j.order.Members, caller) {
 		standing = j.member.Standing()
+		standing.GoesOn = !j.isHalted()
 	}
 	if h := a.holding(pool, validator); h != nil {
 		standing.Certificate, standing.Possession = &h.Certificate, h.Possession

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,7 +151,8 @@ func (j *job) try(ctx context.Context, certificate *izarkey.Certificate) (err er
 // certificate returns our charter's certificate: one that a peer has already, or else that of a meeting.
 func (j *job) certificate(ctx context.Context) (*izarkey.Certificate, error) {
 	if j.member.HasCharter() {
-		if certificate, _ := j.findCertificate(ctx); certificate != nil {
+		standings, _ := j.askAll(ctx)
+		if certificate := j.findCertificate(standings); certificate != nil {
 			return certificate, nil
 		}
 	}
@@ -179,14 +181,13 @@ func (j *job) certificate(ctx context.Context) (*izarkey.Certificate, error) {
 }
 
 // findCertificate returns our charter's certificate if another member shows it, or else nil.
-func (j *job) findCertificate(ctx context.Context) (_ *izarkey.Certificate, allAnswered bool) {
-	standings, allAnswered := j.askAll(ctx)
+func (j *job) findCertificate(standings [txmss.Members]keyapi.CeremonyStanding) *izarkey.Certificate {
 	for _, standing := range standings {
 		if _, err := j.member.Holding(standing.Certificate); err == nil {
-			return standing.Certificate, allAnswered
+			return standing.Certificate
 		}
 	}
-	return nil, allAnswered
+	return nil
 }
 
 // checkErasable takes up a halted ceremony again if its key exists. The pool checks that too, but its hot key may be stolen.
@@ -197,12 +198,16 @@ func (j *job) checkErasable() error {
 	if !j.member.Progress().Pledged {
 		return nil
 	}
-	certificate, allAnswered := j.findCertificate(j.running)
-	if certificate != nil {
+	standings, allAnswered := j.askAll(j.running)
+	if certificate := j.findCertificate(standings); certificate != nil {
 		return cmp.Or(j.resume(certificate), errors.New("another member has its certified key"))
 	}
-	if final := j.Logs.Final(j.order.Pool); !allAnswered && (final == nil || !j.order.IsOvertaken(final)) {
+	switch final := j.Logs.Final(j.order.Pool); {
+	case final != nil && j.order.IsOvertaken(final):
+	case !allAnswered:
 		return errors.New("we have signed its certificate, and a member that may have the key does not answer")
+	case slices.ContainsFunc(standings[:], func(s keyapi.CeremonyStanding) bool { return s.GoesOn && s.Certificate == nil }):
+		return errors.New("we have signed its certificate, and a member that is not halted may be about to store the key")
 	}
 	return nil
 }

@@ -47,6 +47,8 @@ type command struct {
 
 	seating seatNotes
 
+	shortImports []tbls.PublicKey // past their checks, with a member that has lost its share
+
 	izarCertificates map[tbls.PublicKey]*izarkey.Certificate // nil unless the command moves validators
 
 	deposits map[*keyjob.Job]*deposits.Signed // those that are yet to be written; see signDeposits

@@ -1,19 +1,17 @@
 package coordinator_test
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
-func TestAnImportEndsAlthoughAMemberIsRestoredAfterItsDealing(t *testing.T) {
+func TestARepeatedImportGivesARestoredMemberAShare(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		keys, restore := wholeKeys(1), w.nodes[4].backup()
 		w.at("waiting for finality", 1, restore)
 		for range 2 {
-			if o := w.done(w.importKeys(keys)); !strings.Contains(o.String(), "op4 HAS GOT NO SHARE") {
-				w.Errorf("the import says:\n%v", o)
-			}
+			w.fails("once the doppelganger check has passed", must(w.importKeys(keys)))
 		}
-		w.equal("holders", w.holders(w.certificateOf(keys[0].Secret.PublicKey())), []id{1, 2, 3})
+		w.pass(3)
+		w.passChecks()
+		w.done(w.importKeys(keys))
+		w.equal("holders", w.holders(w.certificateOf(keys[0].Secret.PublicKey())), four)
 	})
 }

@@ -220,15 +220,9 @@ func (j *Job) switchQuestion() keyapi.SwitchQuestion {
 
 var errHoldsNoShare = errors.New("it holds no share")
 
-// withNoShare returns the members that have said that they hold no share.
-func withNoShare(faults []dkg.Fault) (ids []cluster.OperatorID) {
-	for _, f := range faults {
-		if errors.Is(f.Err, errHoldsNoShare) {
-			ids = append(ids, f.Operator)
-		}
-	}
-	return ids
-}
+// ErrShareLost fails an import whose members all answer, and of whose shares enough are left for a resharing.
+var ErrShareLost = errors.New("a member has lost its share: once the doppelganger check has passed, " +
+	"import it again with the guardian, or run `splitkey pool refresh`")
 
 // commit hands each certificate to its members and former members, and ends the jobs whose members hold enough shares.
 func (r *Runner) commit(conns *calls.Conns, jobs []*Job, isLast map[*Job]bool) {
@@ -261,15 +255,18 @@ func (r *Runner) commit(conns *calls.Conns, jobs []*Job, isLast map[*Job]bool) {
 }
 
 // checkHolders asks for a threshold of shares. Generation 0 needs every member's, but for an import's that the staker
-// has left out, or that its member says is lost. No repeat of the import brings such a one back, and a refresh does.
+// has left out.
 func (r *Runner) checkHolders(j *Job, absent []dkg.Fault) error {
-	members, excused := j.Certificate.Members, slices.Concat(r.Without, withNoShare(absent))
+	members := j.Certificate.Members
 	lacks := func(m manifest.Member) bool {
-		return !slices.Contains(j.Holders, m.ID) && (j.Kind == poolstate.Create || !slices.Contains(excused, m.ID))
+		return !slices.Contains(j.Holders, m.ID) && (j.Kind == poolstate.Create || !slices.Contains(r.Without, m.ID))
 	}
+	allAnswer := !slices.ContainsFunc(absent, func(f dkg.Fault) bool { return !errors.Is(f.Err, errHoldsNoShare) })
 	switch isShort := len(j.Holders) < members.Threshold() || j.Generation == 0 && slices.ContainsFunc(members, lacks); {
 	case j.Kind == poolstate.Stop || !isShort:
 		return nil
+	case j.Kind == poolstate.Import && allAnswer && len(j.Holders) >= members.Threshold():
+		return ErrShareLost
 	case j.Kind == poolstate.Import:
 		return errors.New("too few of its members have confirmed that they hold a share: " +
 			"bring the silent ones back, or import it again with --without for each that is dead")

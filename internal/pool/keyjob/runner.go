@@ -392,11 +392,7 @@ func (r *Runner) Outcome() *report.Outcome {
 }
 
 // leftOut returns the members to which this command's resharing has given no share, though nobody allowed that.
-// For an import it returns those that have lost theirs.
 func (r *Runner) leftOut(j *Job) (ids []cluster.OperatorID) {
-	if j.Kind == poolstate.Import {
-		return withNoShare(j.Faults)
-	}
 	if j.Kind != poolstate.Reshare || j.sharing == nil {
 		return nil
 	}
