@@ -86,11 +86,13 @@ func (s Snapshot) Fitness() profiles.Fitness {
 // mostEmptySlots is how old our head may be for peers to count on us. A longer run of empty slots is rare, and passes.
 const mostEmptySlots = 4
 
-// mayFailUnseen finds what no duty has shown yet. Without its pool's log, an operator cannot know which shares it lacks.
+// mayFailUnseen finds what our votes do not show. Without its pool's log, an operator cannot know which shares it lacks.
 func (r *review) mayFailUnseen() bool {
 	follows := func(node beacon.Health) bool { return node.Usable() && node.Head+mostEmptySlots >= r.Slot }
+	concerns := slices.Concat(oldHead(r), poolLogUnread(r), executionBehind(r),
+		runsTwice(r), tpmUnreachable(r), someDutiesUnknown(r), listMissing(r), unknownForkNext(r))
 	return r.EndingShares > 0 || r.DiskFull || !slices.ContainsFunc(r.Beacons, follows) ||
-		len(slices.Concat(oldHead(r), poolLogUnread(r), executionBehind(r))) > 0
+		r.Tracker.IsRebuffed(r.epoch()) || len(concerns) > 0
 }
 
 // IzarEpoch returns the first epoch from now on that is under Izar, if that comes within a period of leaves.

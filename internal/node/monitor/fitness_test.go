@@ -19,6 +19,11 @@ func TestAnOperatorIsNotSoundIfItMayFailUnseen(t *testing.T) {
 		"a stuck node":     func(f *fixed) { f.Beacons[0].Head = 65 },
 		"an unread log":    func(f *fixed) { f.Logs = []logkeeper.Health{{Problem: "refused"}} },
 		"a stale log":      func(f *fixed) { f.Logs = []logkeeper.Health{{HeadEpoch: new(duty.Epoch)}} },
+		"a twin":           func(f *fixed) { f.Links.SelfTwinReporters = append(f.Links.SelfTwinReporters, 2, 3) },
+		"a lost TPM":       func(f *fixed) { f.Stamps.TPMFault = "it hangs" },
+		"an omitted key":   func(f *fixed) { f.Omitted = 1 },
+		"a missing list":   func(f *fixed) { f.MissingLists = "sync committee" },
+		"an unknown fork":  forkAt(3),
 		"a forgotten pool": func(f *fixed) { f.ForgottenPools = make([]manifest.Digest, 1) },
 	} {
 		f := healthy(t)

@@ -98,3 +98,15 @@ func (all setbacks) lasting(pool *[32]byte, present duty.Epoch) (committees [][]
 	}
 	return committees
 }
+
+// IsRebuffed reports whether our beacon nodes did not accept the last attestation that we were to submit.
+func (t *Tracker) IsRebuffed(present duty.Epoch) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, rebuff := range t.rebuffs {
+		if rebuff.lastsInto(present) {
+			return true
+		}
+	}
+	return false
+}
