@@ -74,7 +74,7 @@ func (p openPool) readBeforeIzar(ctx context.Context) (*requests.Chain, error) {
 	if chain.Epoch >= chain.Izar {
 		return nil, fmt.Errorf("the Izar fork came in epoch %d, and registration is over: `splitkey pool status` shows what it has left", chain.Izar)
 	}
-	return chain, chain.ReadRegistrations(ctx, p.node)
+	return chain, cmp.Or(chain.CheckCustomers(), chain.ReadRegistrations(ctx, p.node))
 }
 
 // beforeIzar is withPool for work on the chain's stakes and registrations.

@@ -33,9 +33,9 @@ type asking func(*requests.Chain, *requests.Stake) (requests.Request, error)
 
 func requestCommand(o *poolOptions) *cobra.Command {
 	compound := o.requestCommand("compound", "Write the requests that change validators' credentials to type 0x02, which cannot be undone",
-		false, (*requests.Chain).Compound)
+		false, new([]tbls.PublicKey), (*requests.Chain).Compound)
 	exit := o.requestCommand("exit", "Write the requests that exit validators without their keys; under Izar nothing else can",
-		true, (*requests.Chain).Exit)
+		true, new([]tbls.PublicKey), (*requests.Chain).Exit)
 	return cli.Group("request", "Write the transactions by which a withdrawal address acts on its validators",
 		compound, consolidateCommand(o), withdrawCommand(o), exit)
 }
@@ -45,7 +45,7 @@ func consolidateCommand(o *poolOptions) *cobra.Command {
 	var key []tbls.PublicKey
 	var target []*requests.Stake
 	cmd := o.requestCommand("consolidate", "Write the requests that exit validators, and move their stake into another of the pool's", true,
-		func(chain *requests.Chain, source *requests.Stake) (_ requests.Request, err error) {
+		&key, func(chain *requests.Chain, source *requests.Stake) (_ requests.Request, err error) {
 			if target == nil {
 				if target, err = chooseStakes(chain, key); err != nil {
 					return requests.Request{}, fmt.Errorf("--into: %w", err)
@@ -68,7 +68,7 @@ func withdrawCommand(o *poolOptions) *cobra.Command {
 	var amount string
 	var gwei uint64
 	cmd := o.requestCommand(requests.Withdrawals, "Write the requests that pay a part of validators' balances to their withdrawal addresses", false,
-		func(chain *requests.Chain, s *requests.Stake) (requests.Request, error) {
+		new([]tbls.PublicKey), func(chain *requests.Chain, s *requests.Stake) (requests.Request, error) {
 			return chain.Withdraw(s, gwei)
 		})
 	cmd.Flags().StringVar(&amount, "amount", "", "what to take from each validator, in `ETH`, such as 8 or 0.25")
@@ -94,8 +94,8 @@ func parseEther(text string) (gwei uint64, _ error) {
 }
 
 // requestCommand returns a command that writes one request for each named validator. If the request endsValidator, it is
-// held against the registrations for Izar too.
-func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, ask asking) *cobra.Command {
+// held against the registrations for Izar too. heir will have the validator that takes the stake, if any does.
+func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, heir *[]tbls.PublicKey, ask asking) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: kind + " 0xKEY...|--all", Short: short,
 		Long: short + ".\nIt sends nothing, and writes nothing if the chain would ignore one of the requests.\n" + aboutRequestFiles,
@@ -116,7 +116,7 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, ask
 			if err != nil {
 				return err
 			}
-			chain.Forget(stakes)
+			chain.Forget(stakes, *heir...)
 			_, chain.Public = p.Definition().Network.Known()
 			all, err := p.askEach(chain, stakes, ask)
 			if err == nil && len(all) > 0 {

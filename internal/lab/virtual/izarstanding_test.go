@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/request"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
@@ -128,5 +131,28 @@ func TestAFolderWithNoCertificateKnowsWhenAnIzarKeyEnds(t *testing.T) {
 			}
 			return new(report.Outcome), nil
 		}))
+	})
+}
+
+func TestATargetIsNotExitedWithoutItsSources(t *testing.T) {
+	t.Parallel()
+	options := beforeIzar(14, 40)
+	options.Scenario = strings.Replace(options.Scenario, "validators: 1", "validators: 2", 1)
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(1)
+		stakes := must(readStakes(n)).Stakes
+		target, source := stakes[0], stakes[1]
+		n.Pool.Do(makeIzarKeys(32, time.Minute, target.Key))
+		registerIzarKey(n, 0, target.Credentials.Address())
+		n.Ledger.SubmitFrom(target.Credentials.Address(), request.ConsolidateAtIzar(source.Name, target.Name))
+		runEpochs(n, 1)
+		for _, ending := range [][]tbls.PublicKey{{target.Key}, {source.Key}, {target.Key, source.Key}} {
+			_, err := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+				return new(report.Outcome), p.CheckNoSourcesStay(ctx, ending)
+			})
+			if isRefused := strings.Contains(fmt.Sprint(err), "would be exited instead"); isRefused == slices.Contains(ending, source.Key) {
+				n.T.Errorf("the exit of %v gave %v", ending, err)
+			}
+		}
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -84,8 +83,10 @@ func (p *Pool) staking(
 	counts := func(v *validator) bool { return !v.GivenUp && !v.HasLeft() || v.Stopped() && keys[v.PublicKey] != nil }
 	counted, err := planner.Find(filter(p.State().InOrder(), counts), nil)
 	all := make([]requests.Validator, len(counted))
+	book, noBook := p.Customers()
 	for i, v := range counted {
 		all[i] = requests.Validator{Key: v.PublicKey, Members: v.Members(), Evidence: survey.EvidenceOf(v, seats[v.PublicKey])}
+		all[i].Customer, all[i].CustomerUnread = book.Latest(v.ValidatorID), noBook
 		if err := p.addIzarKey(&all[i], v, keys[v.PublicKey], custodies[v.PublicKey]); err != nil {
 			return nil, err
 		}
@@ -95,6 +96,7 @@ func (p *Pool) staking(
 
 // addIzarKey takes this folder's key, or nil. Another folder may have made one, so the members' certificate counts too.
 func (p *Pool) addIzarKey(to *requests.Validator, v *validator, key *izarkeys.Key, custody izarkeys.Custody) error {
+	to.Silent = len(to.Members) - custody.Answered
 	switch {
 	case key != nil:
 		to.XMSS = new(key.Registration())
@@ -123,50 +125,6 @@ func (p *Pool) addIzarKey(to *requests.Validator, v *validator, key *izarkeys.Ke
 	lacksSecrets := custody.Answered-custody.Holders > txmss.Members-txmss.Threshold
 	isMoving := v.NextGeneration() > 1 && v.Newest().FirstEpoch >= p.State().EpochAt(time.Now()) // a newcomer may not have its part yet
 	to.XMSSLacking, to.XMSSUnseen, to.XMSSLost = custody.Lacking, len(custody.Ready) < txmss.Threshold, (lacksSecrets || lacksTable) && !isMoving
-	return nil
-}
-
-// checkIzarKeysAllowStop refuses to stop a validator whose leanXMSS key is in force, registered, or in a written registration.
-// Its keystore would sign nothing under Izar, and nothing undoes a stop.
-// Another copy of the folder may have made the key, so we ask the members.
-func (p *Pool) checkIzarKeysAllowStop(ctx context.Context, validators []*validator) error {
-	chain, chainErr := p.Chain(ctx)
-	var rules *duty.Rules
-	if chainErr == nil {
-		slot, _ := chain.SlotAt(time.Now())
-		if rules = chain.RulesAt(slot); rules.Name != duty.Heze && !rules.HashBased {
-			return nil
-		}
-	}
-	validators = filter(validators, func(v *validator) bool { return v != nil && v.Newest() != nil && !v.HasLeft() })
-	saved, err := p.IzarKeys()
-	owners := map[xmss.PublicKey]tbls.PublicKey{}
-	for validator, custody := range (izarkeys.Pool{Caller: p.Caller()}).Custodies(ctx, validators) {
-		if key, isSaved := saved[validator]; isSaved || custody.Holders > 1 {
-			owners[cmp.Or(key, custody.Key)] = validator
-		}
-	}
-	if err != nil || len(owners) == 0 {
-		return err
-	}
-	if chainErr != nil {
-		return chainErr
-	}
-	var registrations []beacon.PQRegistration
-	if !rules.HashBased {
-		if registrations, err = p.Beacon.PQRegistrations(ctx); err != nil {
-			return fmt.Errorf("a validator has a leanXMSS key, and we cannot tell whether that is registered: %w", err)
-		}
-	}
-	for key, validator := range owners {
-		if rules.HashBased || slices.ContainsFunc(registrations, func(r beacon.PQRegistration) bool { return r.Key == key }) {
-			return fmt.Errorf("validator %v: under Izar only its leanXMSS key signs for it, and that cannot leave its members; "+
-				"nothing was changed. To leave the pool, consolidate it into another validator, or run `splitkey pool request exit`", validator)
-		}
-		if err := requests.CheckNeverWritten(p.folder.Path(""), key); err != nil {
-			return fmt.Errorf("validator %v: %w; nothing was changed", validator, err)
-		}
-	}
 	return nil
 }
 

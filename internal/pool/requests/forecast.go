@@ -57,6 +57,8 @@ const (
 	Stranded Fate = "stranded"
 	// Its stake goes to another withdrawal address: run `register`, and find out who sent that request.
 	GivenAway Fate = "given_away"
+	// Its stake, and so its income, goes to another customer's validator: run `plan`, `create` and `register`.
+	OtherCustomer Fate = "other_customer"
 	// Exited, since its target does not cross: run `plan`, `create` and `register`.
 	TargetUnfit Fate = "target_unfit"
 	// Its stake goes under a key that the members cannot sign with: run `register`, and find out who sent that request.
@@ -91,6 +93,7 @@ var Fates = []FateMeaning{
 	{KeySpent, "left with a key whose leaves end before the fork"},
 	{UnknownKey, "left with a key of which this folder has no certificate"},
 	{TargetUnsigned, "consolidated into a validator whose registered key the members cannot sign with"},
+	{OtherCustomer, "consolidated into a validator of ANOTHER CUSTOMER, who would get all of the income"},
 	{Unregistered, "exited: the chain has no registration"},
 	{TargetUnfit, "exited: the target is leaving, or is not registered for itself"},
 	{NoRoom, "exited with stake: the target's cap leaves no room for it"},
@@ -245,6 +248,8 @@ func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 		return TargetUnfit
 	case u.stoppedKeys[u.registered[r.Target].Key], isOurs && (!u.hasLiveKey(target) || target.XMSS.Key != u.registered[r.Target].Key):
 		return TargetUnsigned
+	case isOurs && target.Customer != s.Customer:
+		return OtherCustomer
 	case u.leftOver[s.Index]:
 		return NoRoom
 	case max(r.Slot, u.registered[r.Target].Slot) > u.FinalSlot:

@@ -66,6 +66,18 @@ func (p *Plan) Unseen() *Stake {
 	return nil
 }
 
+// countStuck counts the targets whose ceremony would wait for a silent member.
+func (p *Plan) countStuck() (count int) {
+	for _, t := range p.Targets {
+		if t.isStuck() {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Stake) isStuck() bool { return s.Silent > 0 && s.XMSS == nil && !s.XMSSBegun }
+
 // planning is a plan in the making.
 type planning struct {
 	Plan
@@ -74,11 +86,17 @@ type planning struct {
 	load map[cluster.OperatorID]int
 }
 
-// Plan packs the validators of each withdrawal address into as few targets as the cap allows.
+// holder is whose some stake is. Only one holder's validators are consolidated.
+type holder struct {
+	address  duty.Address
+	customer string
+}
+
+// Plan packs the validators of each holder into as few targets as the cap allows.
 func (c *Chain) Plan(capEther uint16) *Plan {
 	p := &planning{Plan{CapEther: capEther}, c.upgrade(capEther), c.withKeysRegistered(capEther).upgrade(capEther), map[cluster.OperatorID]int{}}
-	var addresses []duty.Address
-	byAddress := map[duty.Address][]*Stake{}
+	var holders []holder
+	byHolder := map[holder][]*Stake{}
 	for _, s := range c.Stakes {
 		switch p.then.fate(s) {
 		case Leaving, MovesOut:
@@ -91,17 +109,17 @@ func (c *Chain) Plan(capEther uint16) *Plan {
 		case UnknownKey, TargetUnsigned:
 			p.Unplaced = append(p.Unplaced, Unplaced{s, "it or its target has registered a key of which this folder has no certificate"})
 		default:
-			address := s.Credentials.Address()
-			if byAddress[address] = append(byAddress[address], s); len(byAddress[address]) == 1 {
-				addresses = append(addresses, address)
+			h := holder{s.Credentials.Address(), s.Customer}
+			if byHolder[h] = append(byHolder[h], s); len(byHolder[h]) == 1 {
+				holders = append(holders, h)
 			}
 		}
 	}
-	for _, address := range addresses {
+	for _, h := range holders {
 		// The favourites spread the keys over the operators, but small ones can leave no room for a large source.
-		stakes := byAddress[address]
+		stakes := byHolder[h]
 		best := slices.MinFunc([]Plan{p.pack(stakes, p.favourites(stakes)), p.pack(stakes, nil)}, func(a, b Plan) int {
-			return cmp.Or(len(a.Unplaced)-len(b.Unplaced), len(a.Targets)-len(b.Targets))
+			return cmp.Or(len(a.Unplaced)-len(b.Unplaced), a.countStuck()-b.countStuck(), len(a.Targets)-len(b.Targets))
 		})
 		p.Targets, p.Unplaced = append(p.Targets, best.Targets...), append(p.Unplaced, best.Unplaced...)
 	}
@@ -125,7 +143,7 @@ func (c *Chain) withKeysRegistered(capEther uint16) *Chain {
 	return &then
 }
 
-// pack plans for the validators of one withdrawal address. The favourites are the first to become targets.
+// pack plans for the validators of one holder. The favourites are the first to become targets.
 func (p *planning) pack(stakes, favourites []*Stake) (packed Plan) {
 	targets, free := p.keep(stakes)
 	var roomGwei, freeGwei uint64
@@ -166,8 +184,8 @@ func (p *planning) pack(stakes, favourites []*Stake) (packed Plan) {
 	return packed
 }
 
-const noTarget = "its withdrawal address has no active validator of four members that can sign at the fork, and has room for it: " +
-	"see `splitkey pool status` and `splitkey pool resize`"
+const noTarget = "its withdrawal address and customer have no active validator of four members that can sign at the fork, " +
+	"and has room for it: see `splitkey pool status` and `splitkey pool resize`"
 
 func (p *planning) canBeTarget(s *Stake) bool {
 	return len(s.Members) == txmss.Members && s.Status.Active() && p.now.standingAtFork(s) == survey.Signs
@@ -213,7 +231,7 @@ func (p *planning) keep(stakes []*Stake) (targets []*Target, free []*Stake) {
 	return targets, free
 }
 
-// favourites returns as many validators as an address's stake needs keys, spread evenly over the operators. It does not
+// favourites returns as many validators as a holder's stake needs keys, spread evenly over the operators. It does not
 // look at which have keys already, so the choice stands while their ceremonies run.
 func (p *planning) favourites(stakes []*Stake) (chosen []*Stake) {
 	var gwei uint64
@@ -227,6 +245,9 @@ func (p *planning) favourites(stakes []*Stake) (chosen []*Stake) {
 		return squares
 	}
 	able := slices.DeleteFunc(slices.Clone(stakes), func(s *Stake) bool { return !p.canBeTarget(s) })
+	if whole := slices.DeleteFunc(slices.Clone(able), (*Stake).isStuck); len(whole) > 0 {
+		able = whole
+	}
 	for len(able) > 0 && uint64(len(chosen))*uint64(p.CapEther)*deposit.GweiPerEther < gwei {
 		best, least := 0, cost(able[0])
 		for i := 1; i < min(len(able), mostCompared) && least > 0; i++ {

@@ -37,6 +37,11 @@ type Validator struct {
 	Renewal *Renewal           // of that key
 	survey.Evidence
 
+	// Customer gets all of the validator's income, so no other customer's stake may go into it.
+	Customer       string
+	CustomerUnread error
+
+	Silent    int  // members that do not answer; a ceremony needs all
 	XMSSBegun bool // two members have a ceremony, or a key that the pool has yet to collect
 	// XMSSLacking are the members that answer, and lack their secrets or the table.
 	XMSSLacking []cluster.OperatorID
@@ -288,6 +293,14 @@ func find(stakes []*Stake, index duty.ValidatorIndex) *Stake {
 		return nil
 	}
 	return stakes[at]
+}
+
+// CheckCustomers fails if the validators' customers are not known.
+func (c *Chain) CheckCustomers() error {
+	if len(c.Stakes) > 0 && c.Stakes[0].CustomerUnread != nil {
+		return fmt.Errorf("cannot tell whose each validator is: %w", c.Stakes[0].CustomerUnread)
+	}
+	return nil
 }
 
 // TakesRegistrations reports whether Heze has come, and Izar has not.

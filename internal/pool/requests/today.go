@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
@@ -76,7 +77,7 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 	if source.into == target {
 		return Request{}, fmt.Errorf("%w, since the chain has that consolidation already", ErrNeedless)
 	}
-	if err := cmp.Or(source.checkOngoing(), c.checkServed(source), source.checkNoWithdrawal()); err != nil {
+	if err := cmp.Or(source.checkOngoing(), c.checkServed(source), source.checkNoWithdrawal(), c.CheckCustomers()); err != nil {
 		return Request{}, err
 	}
 	if err := cmp.Or(target.checkOngoing(), c.checkKeepsSigning(target)); err != nil {
@@ -89,6 +90,9 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 	case source.Credentials.Address() != target.Credentials.Address():
 		return Request{}, fmt.Errorf("its withdrawal address is %v and the target's %v, so this would give its stake away",
 			source.Credentials.Address(), target.Credentials.Address())
+	case source.Customer != target.Customer:
+		return Request{}, fmt.Errorf("its customer is %q and the target's %q, who would get all of the income: "+
+			"if that is meant, give both one customer with `splitkey pool settings apply`", source.Customer, target.Customer)
 	case target.Credentials[0] != deposit.Compounding:
 		return Request{}, fmt.Errorf("the target: %w", errNotCompounding)
 	case source.ArrivingGwei > 0:
@@ -147,8 +151,8 @@ func (c *Chain) passSourcesOn(old, heir *Stake) (all []Request, _ error) {
 	}
 	for _, r := range sources {
 		source := c.stake(r.Validator)
-		if then.fate(source) == GivenAway {
-			return nil, fmt.Errorf("%w: that has another withdrawal address, so run `splitkey pool izar register` first", refusal)
+		if fate := then.fate(source); fate == GivenAway || fate == OtherCustomer {
+			return nil, fmt.Errorf("%w: that has another withdrawal address or customer, so run `splitkey pool izar register` first", refusal)
 		}
 		all = append(all, source.joinAtIzar(heir))
 	}
@@ -178,10 +182,11 @@ func (c *Chain) checkNoSources(s *Stake) error {
 }
 
 // Forget drops the registrations of validators that are about to leave, so that none of them holds its target back.
-// A target's own registration stays.
-func (c *Chain) Forget(leaving []*Stake) {
+// A target's own registration stays, and so do those of the validators that take the others' stake.
+func (c *Chain) Forget(leaving []*Stake, heirs ...tbls.PublicKey) {
 	c.Registrations = slices.DeleteFunc(c.Registrations, func(r beacon.PQRegistration) bool {
-		return r.Validator != r.Target && find(leaving, r.Validator) != nil
+		s := find(leaving, r.Validator)
+		return r.Validator != r.Target && s != nil && !slices.Contains(heirs, s.Key)
 	})
 }
 

@@ -173,10 +173,10 @@ func (t *testimony) add(seen view) {
 	} else {
 		t.linked++
 	}
-	if seen&seenAbsent != 0 {
+	if seen&(seenAbsent|seenLying) != 0 { // a member that remembers a lie does not say whether the liar has been absent since
 		t.absent++
 	}
-	if seen&seenLongAbsent != 0 {
+	if seen&(seenLongAbsent|seenLying) != 0 {
 		t.longAbsent++
 	}
 	if seen&seenLying != 0 {

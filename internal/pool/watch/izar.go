@@ -85,6 +85,9 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 	if err == nil {
 		err = chain.ReadRegistrations(ctx, node)
 	}
+	if err == nil && len(chain.Registrations) > 0 {
+		err = chain.CheckCustomers()
+	}
 	if err != nil {
 		return Outlook{Problem: err.Error(), HasCome: rules.HashBased}
 	}

@@ -92,6 +92,16 @@ func TestLiarsCannotHideThatHonestMembersFail(t *testing.T) {
 	})
 }
 
+func TestAMemberThatOneCallsALiarAndAnotherAbsentIsNotCountedOn(t *testing.T) {
+	facts := oneCommittee(4)
+	facts.Words[1].Condition = &keyapi.Condition{Unlinked: []id{3}, Lying: []id{4}}
+	facts.Words[2].Condition = &keyapi.Condition{Unlinked: []id{3}, Absent: []id{4}}
+	delete(facts.Words, 3)
+	if got := Judge(facts).Validators[0]; got.Members[3].Trouble != "absent" || got.Signing != Unknown {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestMoreThanFMembersAreBelieved(t *testing.T) {
 	for want, condition := range map[Cause]keyapi.Condition{
 		"lying": {Lying: []id{7}}, "cut_off": {Unlinked: []id{7}}, "absent": {Absent: []id{7}},

@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/pool/izarkeys"
+	"github.com/splitkey/splitkey/internal/pool/requests"
+)
+
+// checkIzarKeysAllowStop refuses to stop a validator whose leanXMSS key is in force, registered, or in a written registration.
+// Its keystore would sign nothing under Izar, and nothing undoes a stop.
+// Another copy of the folder may have made the key, so we ask the members.
+func (p *Pool) checkIzarKeysAllowStop(ctx context.Context, validators []*validator) error {
+	chain, chainErr := p.Chain(ctx)
+	var rules *duty.Rules
+	if chainErr == nil {
+		slot, _ := chain.SlotAt(time.Now())
+		if rules = chain.RulesAt(slot); rules.Name != duty.Heze && !rules.HashBased {
+			return nil
+		}
+	}
+	owners, err := p.izarKeyOwners(ctx, validators)
+	if err != nil || len(owners) == 0 {
+		return err
+	}
+	if chainErr != nil {
+		return chainErr
+	}
+	var registrations []beacon.PQRegistration
+	if !rules.HashBased {
+		if registrations, err = p.Beacon.PQRegistrations(ctx); err != nil {
+			return fmt.Errorf("a validator has a leanXMSS key, and we cannot tell whether that is registered: %w", err)
+		}
+	}
+	for key, validator := range owners {
+		if rules.HashBased || slices.ContainsFunc(registrations, func(r beacon.PQRegistration) bool { return r.Key == key }) {
+			return fmt.Errorf("validator %v: under Izar only its leanXMSS key signs for it, and that cannot leave its members; "+
+				"nothing was changed. To leave the pool, consolidate it into another validator, or run `splitkey pool request exit`", validator)
+		}
+		if err := requests.CheckNeverWritten(p.folder.Path(""), key); err != nil {
+			return fmt.Errorf("validator %v: %w; nothing was changed", validator, err)
+		}
+	}
+	return nil
+}
+
+// izarKeyOwners returns the leanXMSS keys of some validators, by this folder or by two members.
+func (p *Pool) izarKeyOwners(ctx context.Context, validators []*validator) (map[xmss.PublicKey]tbls.PublicKey, error) {
+	validators = filter(validators, func(v *validator) bool { return v != nil && v.Newest() != nil && !v.HasLeft() })
+	saved, err := p.IzarKeys()
+	owners := map[xmss.PublicKey]tbls.PublicKey{}
+	for validator, custody := range (izarkeys.Pool{Caller: p.Caller()}).Custodies(ctx, validators) {
+		if key, isSaved := saved[validator]; isSaved || custody.Holders > 1 {
+			owners[cmp.Or(key, custody.Key)] = validator
+		}
+	}
+	return owners, err
+}
+
+// CheckNoSourcesStay refuses to end a target for Izar without its sources, since the fork would exit those with their stake.
+func (p *Pool) CheckNoSourcesStay(ctx context.Context, ending []tbls.PublicKey) error {
+	if rules, err := p.presentRules(ctx); err != nil || rules.Name != duty.Heze {
+		return err
+	}
+	if err := p.newCommand(ctx).readIfPossible(); err != nil {
+		return err
+	}
+	places := placesOf(ending)
+	ends := func(v *validator) bool { _, is := places[v.PublicKey]; return is }
+	others := filter(p.State().InOrder(), func(v *validator) bool { return v.HasSeats() && !ends(v) })
+	if len(others) == 0 {
+		return nil
+	}
+	owners, _ := p.izarKeyOwners(ctx, filter(p.State().InOrder(), ends)) // the members show what a damaged file hides
+	if len(owners) == 0 {
+		return nil
+	}
+	registrations, unread := p.Beacon.PQRegistrations(ctx)
+	states, err := p.OnChain(ctx, keysOf(others))
+	if err = cmp.Or(unread, err); err != nil {
+		return fmt.Errorf("a validator has a leanXMSS key, and we cannot tell whether others count on it at Izar: %w", err)
+	}
+	targets, staying := map[duty.ValidatorIndex]bool{}, map[duty.ValidatorIndex]bool{}
+	for _, r := range registrations {
+		_, targets[r.Validator] = owners[r.Key]
+	}
+	for _, state := range states {
+		staying[state.Index] = !state.Status.Leaving()
+	}
+	for _, r := range registrations {
+		if staying[r.Validator] && targets[r.Target] {
+			return fmt.Errorf("validator %d is to be consolidated into validator %d at Izar, and would be exited instead; no exit was sent. "+
+				"Exit its sources too, or consolidate it into another target. To end it regardless, save its exit and broadcast that",
+				r.Validator, r.Target)
+		}
+	}
+	return nil
+}

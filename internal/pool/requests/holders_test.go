@@ -1,0 +1,46 @@
+package requests
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestNoStakeGoesToAnotherCustomer(t *testing.T) {
+	onChain(t, 4, "", func(r *rig) {
+		r.giveKeys(0)
+		r.register(MostCap)
+		r.runTo(4)
+		r.validators[2].Customer, r.validators[3].Customer = "bolt", "bolt"
+		r.expectFates(MostCap, Crosses, Consolidated, OtherCustomer, OtherCustomer)
+		r.register(MostCap)
+		if ether := r.cross(); !slices.Equal(ether, []int{64, 0, 0, 64}) {
+			r.Errorf("after the fork: %v", ether)
+		}
+	})
+	for says, target := range map[string]Validator{"all of the income": {Customer: "acme"}, "cannot tell whose": {CustomerUnread: io.EOF}} {
+		c := compounding(32, 32)
+		c.Stakes[0].Validator = target
+		if _, err := c.Consolidate(c.Stakes[1], c.Stakes[0]); !strings.Contains(fmt.Sprint(err), says) {
+			t.Errorf("got %v, want %q", err, says)
+		}
+	}
+}
+
+func TestAConsolidationOfAllIntoASourceDoesNotEndItsTarget(t *testing.T) {
+	c := registered(MostCap, 32, 32, 32)
+	c.Forget(c.Stakes, c.Stakes[1].Key)
+	if _, err := c.Consolidate(c.Stakes[0], c.Stakes[1]); !strings.Contains(fmt.Sprint(err), "validator 1 is to be consolidated into it") {
+		t.Error(err)
+	}
+}
+
+func TestAPlanPrefersATargetWhoseMembersAllAnswer(t *testing.T) {
+	c := compounding(32, 32, 32)
+	c.Stakes[0].Silent, c.Stakes[1].Silent = 1, 1
+	if targets := c.Plan(MostCap).Targets; len(targets) != 1 || targets[0].Index != 2 {
+		t.Errorf("the plan chooses %v", targets)
+	}
+}
