@@ -75,7 +75,7 @@ func (p *Pool) CheckNoSourcesStay(ctx context.Context, ending []tbls.PublicKey) 
 	}
 	places := placesOf(ending)
 	ends := func(v *validator) bool { _, is := places[v.PublicKey]; return is }
-	others := filter(p.State().InOrder(), func(v *validator) bool { return v.HasSeats() && !ends(v) })
+	others := filter(p.State().InOrder(), func(v *validator) bool { return (v.HasSeats() || v.Stopped()) && !ends(v) })
 	if len(others) == 0 {
 		return nil
 	}

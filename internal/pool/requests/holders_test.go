@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/request"
 )
 
 func TestNoStakeGoesToAnotherCustomer(t *testing.T) {
@@ -43,4 +45,21 @@ func TestAPlanPrefersATargetWhoseMembersAllAnswer(t *testing.T) {
 	if targets := c.Plan(MostCap).Targets; len(targets) != 1 || targets[0].Index != 2 {
 		t.Errorf("the plan chooses %v", targets)
 	}
+}
+
+func TestARenewedTargetPassesAStoppedSourceOn(t *testing.T) {
+	onChain(t, 3, "", func(r *rig) {
+		r.giveKeys(0, 2)
+		r.register(MostCap)
+		r.send(request.Consolidate(r.name(2), r.name(2), leastFee))
+		r.validators[1].Stopped = true
+		r.runTo(6.1)
+		c := r.read()
+		renewal := must(c.Consolidate(c.Stakes[0], c.Stakes[1]))
+		renewal.Value = leastFee
+		r.sendAll(append(renewal.First, renewal)...)
+		if ether := r.cross(); !slices.Equal(ether, []int{0, 0, 96}) {
+			r.Errorf("after the fork: %v", ether)
+		}
+	})
 }

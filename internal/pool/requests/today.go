@@ -163,10 +163,15 @@ func (s *Stake) joinAtIzar(target *Stake) Request {
 	return s.request(request.ConsolidateAtIzar(s.Name, target.Name), "consolidate into validator %d at Izar", target.Index)
 }
 
-// sourcesOf returns the registrations of the pool's validators that count on a target for Izar.
+// sourcesOf returns the registrations that count on a target for Izar: the pool's, and those of its address, such as
+// stopped validators.
 func (c *Chain) sourcesOf(target *Stake) (sources []*beacon.PQRegistration) {
 	for i, r := range c.Registrations {
-		if r.Target == target.Index && r.Validator != target.Index && find(c.Stakes, r.Validator) != nil && !c.stake(r.Validator).Status.Leaving() {
+		if r.Target != target.Index || r.Validator == target.Index {
+			continue
+		}
+		s := c.stake(r.Validator)
+		if !s.Status.Leaving() && (find(c.Stakes, s.Index) != nil || s.Credentials.Address() == target.Credentials.Address()) {
 			sources = append(sources, &c.Registrations[i])
 		}
 	}
