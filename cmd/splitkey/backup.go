@@ -7,6 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -25,7 +27,8 @@ The operator may be running. FILE is encrypted with the vault's password, which 
 Settings that only flags or variables give are not in it.
 After each change of its shares, the operator's status asks for a backup until this command has run.
 FILE is replaced only if it is an earlier backup of this operator: one with a share that keys.vault lacks is kept.
-So is one with an erased share, unless the operator runs, its validators can sign, and no peer lacks shares.
+So is one with an erased share, unless the operator runs, its validators can sign, no peer lacks shares,
+and it is linked to enough of those that have the new ones.
 "splitkey restore" makes an operator's folder from FILE.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -37,12 +40,10 @@ So is one with an erased share, unless the operator runs, its validators can sig
 			if err != nil {
 				return err
 			}
-			runs, inOutage := o.committeesHealth(cmd.Context())
-			backUp := operator.BackUp
-			if runs && !inOutage {
-				backUp = operator.BackUpWhileHealthy
-			}
-			copied, err := backUp(o.dir, args[0], password)
+			overview, inOutage := o.committeesHealth(cmd.Context())
+			copied, err := operator.BackUpBeside(o.dir, args[0], password, func(peer cluster.OperatorID) bool {
+				return !inOutage && overview.ShowsSharesAt(peer)
+			})
 			if err != nil {
 				return err
 			}
@@ -59,6 +60,9 @@ So is one with an erased share, unless the operator runs, its validators can sig
 			}
 			cli.Say(cmd, "Wrote the shares of %s to %s. %s",
 				cli.Counted(copied.Count().Validators, "validator"), args[0], advice)
+			for _, damage := range copied.Damage {
+				cmd.PrintErrf("WARNING: %v\n", damage)
+			}
 			if copied.Unnoted != nil {
 				cmd.PrintErrf("The copy is sound, but the status will go on asking for a backup: %v\n", copied.Unnoted)
 			}
@@ -69,14 +73,14 @@ So is one with an erased share, unless the operator runs, its validators can sig
 	return cmd
 }
 
-// committeesHealth reports whether an operator runs, and whether it then cannot say that its committees have enough members.
-func (o *options) committeesHealth(ctx context.Context) (runs, inOutage bool) {
+// committeesHealth returns the overview of an operator that runs, and whether it cannot say that its committees have enough members.
+func (o *options) committeesHealth(ctx context.Context) (_ monitor.Overview, inOutage bool) {
 	client, err := operator.Find(o.dir)
 	if err != nil {
-		return false, false
+		return monitor.Overview{}, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	overview, err := client.Overview(ctx)
-	return true, err != nil || overview.MayLackAThreshold()
+	return overview, err != nil || overview.MayLackAThreshold()
 }

@@ -36,7 +36,8 @@ func restartCommand(o *options) *cobra.Command {
 The worker finishes its slot's duties, and near an epoch's edge waits for the next epoch's plans. The keeper then
 starts the file that is now at the path of "splitkey run", with the same flags and password. The keeper proves that
 the disk has every plan, so the operator signs again from the slot after the new worker's start.
-If config.yaml is bad, the keeper does not answer, or the new program cannot run under it, nothing changes.`,
+If config.yaml, the vault or a pool's definition is bad, the keeper does not answer,
+or the new program cannot run under it, nothing changes.`,
 		Example: "  sudo install splitkey /usr/local/bin/ && splitkey restart",
 		Args:    cobra.NoArgs,
 	}

@@ -65,7 +65,7 @@ func (p *Paged) unlock(page []byte, kind string, password Password) error {
 	case p.vault.fs.Exposed(p.vault.name):
 		return ErrExposed
 	}
-	p.vault.header = bytes.Replace(header, []byte(PagedVersion), []byte(Version), 1)
+	p.vault.header = unpagedHeader(header)
 	proof := rest[copy(p.fileID[:], rest):][:sealSize]
 	for _, spelling := range password.Spellings() {
 		if p.vault.aead, err = d.cipher(spelling); err != nil {
@@ -147,3 +147,7 @@ func (p *Paged) readChanges(file []byte) (changes []storedChange) {
 }
 
 func pageOf(file []byte, page uint32) []byte { return file[offsetOf(page):][:pageSize] }
+
+func unpagedHeader(paged []byte) []byte {
+	return bytes.Replace(paged, []byte(PagedVersion), []byte(Version), 1)
+}

@@ -2,8 +2,10 @@ package vault
 
 import (
 	"bytes"
+	"errors"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"slices"
 )
 
@@ -31,27 +33,58 @@ func (p *Paged) readsBack(f io.ReaderAt) bool {
 	return true
 }
 
-// Damaged reports whether the file that we have saved no longer reads back. Another vault in its place is not damaged.
-func (p *Paged) Damaged() bool {
-	if p.mark == nil {
-		return false // the next save is a whole one
+// Condition is what has become of the file that we have saved.
+type Condition int
+
+// A file is Broken unless it is shown to be one of the others.
+const (
+	Broken   Condition = iota
+	Sound              // as we have saved it, or whole if we do not know how we have left it
+	Replaced           // by another whole vault, or removed. A person has done that, and we do not undo it
+)
+
+// Damaged reports whether the file is Broken.
+func (p *Paged) Damaged() bool { return p.Condition() == Broken }
+
+// Condition reads the file back.
+func (p *Paged) Condition() Condition {
+	if f, err := p.vault.fs.Edit(p.vault.name); err == nil { // this spares a large vault's memory
+		isSound := p.mark != nil && p.readsBack(f)
+		if _ = f.Close(); isSound { // nothing was written
+			return Sound
+		}
 	}
-	f, err := p.vault.fs.Edit(p.vault.name)
-	if err != nil { // as for a file with a second name
-		whole, err := p.vault.fs.ReadFile(p.vault.name)
-		return err == nil && p.isDamaged(bytes.NewReader(whole))
+	file, err := p.vault.fs.ReadFile(p.vault.name)
+	defer clear(file)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return Replaced
+	case err == nil && p.mark != nil && p.readsBack(bytes.NewReader(file)):
+		return Sound
+	case err != nil || !p.isWhole(file):
+		return Broken
+	case p.mark == nil:
+		return Sound
 	}
-	defer f.Close() //nolint:errcheck // nothing was written
-	return p.isDamaged(f)
+	return Replaced
 }
 
-func (p *Paged) isDamaged(f io.ReaderAt) bool {
-	beginning := make([]byte, pageSize)
-	if n, _ := f.ReadAt(beginning, 0); !firstLine.Match(beginning[:n]) {
-		return true
+// isWhole opens a file as a start would, and uses it up. Of one with another password or salt it can check only the header.
+func (p *Paged) isWhole(file []byte) bool {
+	kind := string(firstLine.FindSubmatch(p.vault.header)[2])
+	if IsUnpaged(file) {
+		_, _, _, err := parse(file, kind)
+		return err == nil
 	}
-	isAsSaved := func(page uint32) bool { return slices.Equal(sumsOf(readPage(f, page)), p.sums[page:page+1]) }
-	_, marksAChange := p.open(readPage(f, markPage), markPart, markPage)
-	isOurs := isAsSaved(markPage) || isAsSaved(headerPage) && !marksAChange
-	return isOurs && !p.readsBack(f)
+	if len(file) <= offsetOf(firstChangePage) {
+		return false
+	}
+	header, _, rest, err := parseVersion(pageOf(file, headerPage), kind, PagedVersion)
+	if err != nil || !bytes.Equal(unpagedHeader(header), p.vault.header) {
+		return err == nil
+	}
+	other, opened := &Paged{sealer: sealer{vault: p.vault}}, new(Opened)
+	defer opened.Wipe()
+	copy(other.fileID[:], rest)
+	return other.read(file, opened) == nil && !opened.Interrupted
 }

@@ -30,3 +30,24 @@ func TestAVaultWithARuinedBeginningOrASecondNameIsDamaged(t *testing.T) {
 		}
 	}
 }
+
+func TestEachFileThatWouldNotOpenIsDamaged(t *testing.T) {
+	fs := memdisk.New()
+	p, ours := tell(t, fs, 1)
+	backup, err := p.Copy(wholeOf(1))
+	must(t, errors.Join(err, disk.Replace(fs, pagedName, backup)))
+	if p.Condition() != Replaced {
+		t.Error("a whole backup in its place would be overwritten")
+	}
+	for _, sound := range [][]byte{ours, backup} {
+		for at := 0; at < len(sound); at += 512 {
+			ruined := bytes.Clone(sound)
+			clear(ruined[at:min(at+pageSize, len(ruined))])
+			for _, file := range [][]byte{sound[:at], ruined} {
+				if must(t, disk.Replace(fs, pagedName, file)); !p.Damaged() {
+					t.Errorf("a file of %d bytes that is harmed from byte %d on is not damaged", len(file), at)
+				}
+			}
+		}
+	}
+}

@@ -208,6 +208,20 @@ func (db *DB) Mend() (wasDamaged bool, _ error) {
 	return wasDamaged, db.settle()
 }
 
+// CheckFile mends the vault, and fails unless it then has the present contents.
+func (db *DB) CheckFile() error {
+	if _, err := db.Mend(); err != nil {
+		return fmt.Errorf("%s is not whole, and cannot be saved again: %w", File, err)
+	}
+	db.updating <- struct{}{}
+	defer func() { <-db.updating }()
+	if db.file.Condition() != vault.Sound {
+		return fmt.Errorf("%s is not the file that the operator has saved, and may lack shares. "+
+			"To use it all the same, stop the operator, and start it again", File)
+	}
+	return nil
+}
+
 func (db *DB) settle() error {
 	if db.unsynced && !db.interrupted {
 		db.interrupted = db.file.Sync() != nil // a second fsync would not report what the first has lost

@@ -1,6 +1,11 @@
 package sharedb
 
-import "github.com/splitkey/splitkey/internal/keys/manifest"
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+)
 
 // Outdates reports whether nothing is lost if these contents take the place of a copy: each share of the copy is here
 // too, or is known to be of no more use, and so is each of its limits and imported histories.
@@ -71,13 +76,23 @@ func (c *Contents) outdatesPending(p *PendingShare, log Log) bool {
 	return p.HasExpired(log) || isFreed(log.Final, &p.Sharing)
 }
 
-// HasErasedAnyOf reports whether a copy has a share that these contents have erased.
-func (c *Contents) HasErasedAnyOf(other *Contents) bool {
-	for _, v := range other.Validators {
-		for i := range v.Generations {
-			if theirs := &v.Generations[i]; theirs.Share != nil && c.hasErased(theirs) {
-				return true
+// MayNeedErased reports whether a copy has a share that these contents have erased, of a key whose newest shares are not
+// known to be with 2f+1 members. hasShares says that of a peer, by its local id.
+func (c *Contents) MayNeedErased(other *Contents, hasShares func(cluster.OperatorID) bool) bool {
+	ids := c.LocalIDs()
+	for key, v := range other.Validators {
+		if !slices.ContainsFunc(v.Generations, func(theirs CertifiedShare) bool { return theirs.Share != nil && c.hasErased(&theirs) }) {
+			continue
+		}
+		ours, _ := c.Of(v.Newest().Pool, key)
+		newest, holders := ours.Newest(), 0
+		for _, m := range newest.Members {
+			if isUs := m.Identity == c.Record.Identity; newest.Share != nil && (isUs || hasShares(ids[m.Identity])) { // a leaver has no links to them
+				holders++
 			}
+		}
+		if !newest.IsStop() && holders < newest.Members.Threshold() {
+			return true
 		}
 	}
 	return false

@@ -1,10 +1,13 @@
 package virtual_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -15,13 +18,54 @@ func TestInAnOutageNoBackupWithAnErasedShareIsReplaced(t *testing.T) {
 		o := n.Operator(1)
 		file := filepath.Join(o.Dir, "backup")
 		n.RunTo(0.8)
-		must(operator.BackUpWhileHealthy(o.Dir, file, passwordOf(o)))
+		must(operator.BackUpBeside(o.Dir, file, passwordOf(o), func(cluster.OperatorID) bool { return true }))
 		must(operator.BackUp(o.Dir, file, passwordOf(o)))
 		n.Pool.Do(refreshAll)
 		n.RunTo(30)
 		if _, err := operator.BackUp(o.Dir, file, passwordOf(o)); err == nil || !strings.Contains(err.Error(), "erased shares") {
 			n.T.Errorf("the backup says %v", err)
 		}
-		must(operator.BackUpWhileHealthy(o.Dir, file, passwordOf(o)))
+		must(operator.BackUpBeside(o.Dir, file, passwordOf(o), func(cluster.OperatorID) bool { return true }))
+	})
+}
+
+func TestABackupWithErasedSharesIsReplacedOnlyBesideEnoughHolders(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "{validators: 2, slots_per_epoch: 4, slots: 44}", Allow: mayMissDuties}, func(n *virtual.Network) {
+		o := n.Operator(1)
+		backUp := func() error {
+			_, err := operator.BackUpBeside(o.Dir, filepath.Join(o.Dir, "backup"), passwordOf(o), must(o.Overview(time.Minute)).ShowsSharesAt)
+			return err
+		}
+		n.RunTo(0.8)
+		must(0, backUp())
+		n.Pool.Do(refreshAll)
+		n.RunTo(30)
+		killAll(n, 3, 4)
+		if n.RunTo(36); backUp() == nil {
+			n.T.Error("it was replaced while two members are down")
+		}
+		startAll(n, 3)
+		n.RunTo(42)
+		must(0, backUp())
+	})
+}
+
+func TestABackupTakesNoDamagedDefinition(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "{validators: 1, slots: 4}"}, func(n *virtual.Network) {
+		o, folder := n.Operator(1), n.T.TempDir()
+		n.RunTo(0.8)
+		must(operator.BackUp(o.Dir, filepath.Join(folder, "usual"), passwordOf(o)))
+		must(0, os.Truncate(must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.json")))[0], 1000))
+		for name, want := range map[string]int{"usual": 1, "new": 0} {
+			r := operator.Restoration{Dir: filepath.Join(folder, name+"-restored"), Backup: filepath.Join(folder, name), Password: passwordOf(o)}
+			damage := must(operator.BackUp(o.Dir, r.Backup, r.Password)).Damage
+			must(r.Restore())
+			served := must(filepath.Glob(filepath.Join(r.Dir, operator.PoolsDir, "*.json")))
+			if len(damage) != 1 || len(served) != want || len(operator.DamagedPoolFiles(r.Dir)) > 0 {
+				n.T.Errorf("the %s backup says %v, and restores %v", name, damage, served)
+			}
+		}
 	})
 }

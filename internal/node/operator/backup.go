@@ -7,9 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/addressbook"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
@@ -27,6 +29,8 @@ type Backup struct {
 	Lacking int
 	// Unnoted is why the folder has no note of this backup, or nil. The status then goes on asking for one.
 	Unnoted error
+	// Damage says of each pool's definition that does not load what the copy has in its place.
+	Damage []error
 }
 
 // BackUp copies an operator's vault and settings to a file, opens that copy, and notes what it holds.
@@ -35,16 +39,12 @@ type Backup struct {
 // It replaces no file that has an erased share. Other members may have lost the newest shares, and only older ones can
 // then bring the key back.
 func BackUp(dir, path string, password vault.Password) (Backup, error) {
-	return backUp(dir, path, password, true)
+	return BackUpBeside(dir, path, password, func(cluster.OperatorID) bool { return false })
 }
 
-// BackUpWhileHealthy is BackUp for an operator that has just said that each of its committees has enough shares.
-// It also replaces a file that has erased shares.
-func BackUpWhileHealthy(dir, path string, password vault.Password) (Backup, error) {
-	return backUp(dir, path, password, false)
-}
-
-func backUp(dir, path string, password vault.Password, keepsErased bool) (Backup, error) {
+// BackUpBeside is BackUp with a running operator's word on which peers have their shares, by local id.
+// It also replaces a file with erased shares, if 2f+1 members have the newest of each such key.
+func BackUpBeside(dir, path string, password vault.Password, hasShares func(cluster.OperatorID) bool) (Backup, error) {
 	original := filepath.Join(dir, sharedb.File)
 	before, _ := os.ReadFile(original) // OpenShareDB explains a failure
 	db, err := OpenShareDB(dir, password)
@@ -52,13 +52,18 @@ func backUp(dir, path string, password vault.Password, keepsErased bool) (Backup
 		return Backup{}, err
 	}
 	logs := storedLogs(dir, db.Contents())
-	if err := checkReplaceable(path, original, password, db.Contents(), logs, keepsErased); err != nil {
+	earlier, err := readReplaced(path, original, password, db.Contents())
+	if err == nil {
+		err = checkOutdated(earlier, db.Contents(), logs, hasShares)
+	}
+	if err != nil {
 		return Backup{}, fmt.Errorf("%s was left as it is: %w; name another file", path, err)
 	}
 	enclosed, err := filesToEnclose(dir)
 	if err != nil {
 		return Backup{}, err
 	}
+	enclosed, damage := withSoundDefinitions(dir, enclosed, earlier.Enclosed)
 	sealed, err := db.Copy(enclosed)
 	if err != nil {
 		return Backup{}, err
@@ -70,7 +75,7 @@ func backUp(dir, path string, password vault.Password, keepsErased bool) (Backup
 	if err != nil {
 		return Backup{}, fmt.Errorf("the copy cannot be read back: %w", err)
 	}
-	backup := Backup{Contents: copied, Unnoted: NoteBackup(dir, copied)}
+	backup := Backup{Contents: copied, Unnoted: NoteBackup(dir, copied), Damage: damage}
 	// This look comes after the note, since ChangePassword removes the note after its change.
 	if hasAnotherPassword(original, before, password) {
 		backup.Unnoted = errors.Join(errors.New("the vault has got another password meanwhile"), forgetBackup(dir))
@@ -94,7 +99,7 @@ func storedLogs(dir string, contents *sharedb.Contents) map[manifest.Digest]shar
 // out of date by the next duty. The pools' logs and Izar's tables are public, and come back from the chain and the peers.
 // But a log that witnesses have kept is on no chain, and no lane of such a pool can be read without it.
 var enclosedPatterns = []string{
-	ConfigFile, RecordFile, PoolsDir + "/*.json", RelaysDir + "/*.json", addressbook.File,
+	ConfigFile, RecordFile, definitionsPattern, RelaysDir + "/*.json", addressbook.File,
 	PoolsDir + "/*.log", PoolsDir + "/*.dropped",
 }
 
@@ -118,6 +123,28 @@ func filesToEnclose(dir string) (files []sharedb.EnclosedFile, _ error) {
 	return files, nil
 }
 
+// withSoundDefinitions takes each pool's definition that does not load from an earlier backup, or else leaves it out.
+func withSoundDefinitions(dir string, files, earlier []sharedb.EnclosedFile) (sound []sharedb.EnclosedFile, damage []error) {
+	for _, file := range files {
+		var err error
+		if matches(definitionsPattern, file.Path) {
+			_, err = manifest.LoadPoolDefinition(filepath.Join(dir, file.Path))
+		}
+		at := slices.IndexFunc(earlier, func(old sharedb.EnclosedFile) bool { return old.Path == file.Path && !bytes.Equal(old.Data, file.Data) })
+		switch {
+		case err == nil:
+			sound = append(sound, file)
+		case at >= 0:
+			sound, damage = append(sound, earlier[at]), append(damage, fmt.Errorf("%w; the backup keeps its earlier copy", err))
+		default:
+			damage = append(damage, fmt.Errorf("%w; the backup lacks it, so a restored folder would not serve that pool", err))
+		}
+	}
+	return sound, damage
+}
+
+const definitionsPattern = PoolsDir + "/*.json"
+
 func matches(pattern, path string) bool {
 	matched, _ := filepath.Match(pattern, path) // fails only for a bad pattern
 	return matched
@@ -132,37 +159,40 @@ func hasAnotherPassword(path string, before []byte, password vault.Password) boo
 	return errors.Is(err, vault.ErrPassword)
 }
 
-func checkReplaceable(
-	path, original string, password vault.Password, present *sharedb.Contents, logs map[manifest.Digest]sharedb.Log, keepsErased bool,
-) error {
+// readReplaced returns the earlier backup at a path, which is empty if there is no file. It fails for any other file.
+func readReplaced(path, original string, password vault.Password, present *sharedb.Contents) (*sharedb.Contents, error) {
 	if err := disk.CheckReplaceable(path); err != nil {
-		return err
+		return nil, err
 	}
 	target, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return new(sharedb.Contents), nil
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	inUse, err := os.Stat(original)
 	if err != nil || os.SameFile(target, inUse) {
-		return errors.Join(err, errors.New("it is the vault itself"))
+		return nil, errors.Join(err, errors.New("it is the vault itself"))
 	}
 	other, err := readBackup(path, password)
 	if errors.Is(err, vault.ErrPassword) {
-		return errors.New("it has another password")
+		return nil, errors.New("it has another password")
 	}
 	if err != nil || other.Record.Identity != present.Record.Identity {
-		return errors.New("it is no backup of this operator")
+		return nil, errors.New("it is no backup of this operator")
 	}
+	return other, nil
+}
+
+func checkOutdated(other, present *sharedb.Contents, logs map[manifest.Digest]sharedb.Log, hasShares func(cluster.OperatorID) bool) error {
 	if !present.Outdates(other, logs) {
 		return fmt.Errorf("it has shares or signing limits that %s lacks, so it may be the later of the two. "+
 			"Keep it, and restore it if this operator is back from an old disk", sharedb.File)
 	}
-	if keepsErased && present.HasErasedAnyOf(other) {
+	if present.MayNeedErased(other, hasShares) {
 		return errors.New("it has erased shares, which may yet be needed. " +
-			"Keep it until this operator runs, all of its validators can sign, and no peer lacks shares")
+			"Keep it until the running operator, or `splitkey pool status`, shows that enough members have the new ones")
 	}
 	return nil
 }

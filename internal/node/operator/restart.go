@@ -62,7 +62,7 @@ func (o *operator) checkRestart(ctx context.Context) error {
 	return o.controls.Parent.CheckSuccessor(ctx)
 }
 
-// checkFiles fails if the vault or the slashing store has since become one that a start refuses.
+// checkFiles fails if the vault, the slashing store or a pool's definition has since become one that a start refuses.
 func (o *operator) checkFiles() error {
 	keys := filepath.Join(o.dir, sharedb.File)
 	if _, err := os.Stat(keys); err != nil {
@@ -72,7 +72,13 @@ func (o *operator) checkFiles() error {
 		return fmt.Errorf("%s: %w", keys, vault.ErrExposed)
 	}
 	_, noData := disk.ReadOnly(filepath.Join(o.dir, DataDir))
-	return cmp.Or(noData, disk.CheckReplaceable(keys), disk.CheckReplaceable(filepath.Join(o.dir, DataDir, slashing.File)))
+	if err := cmp.Or(noData, disk.CheckReplaceable(keys), disk.CheckReplaceable(filepath.Join(o.dir, DataDir, slashing.File))); err != nil {
+		return err
+	}
+	if damage := DamagedPoolFiles(o.dir); len(damage) > 0 {
+		return fmt.Errorf("the next worker would not serve each pool: %s", damage[0])
+	}
+	return o.shareDB.CheckFile()
 }
 
 func (o *operator) checkDeadlines(next Config) error {
