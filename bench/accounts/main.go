@@ -115,7 +115,7 @@ func (p *payer) timeBackdating(ctx context.Context) error {
 		for position := range p.Roll.Validators {
 			v := &p.Roll.Validators[position]
 			from := p.span.From + duty.Epoch(p.span.Len()*int64(position%dates+1)/int64(dates+1))
-			v.Customers = customers.Book{v.ID: {Terms: v.Customers}}.With(v.ID, customers.Term{From: from, Name: fmt.Sprint("heir ", dates)})
+			v.Customers = customers.Book{v.ID: {History: customers.History{Terms: v.Customers}}}.With(v.ID, customers.Term{From: from, Name: fmt.Sprint("heir ", dates)})
 		}
 		if err := cmp.Or(p.timeReport(ctx, accounts.ByCustomer), p.timeReport(ctx, accounts.ByCustomer)); err != nil {
 			return err

@@ -38,7 +38,7 @@ func (p *pass) readEpoch(ctx context.Context, epoch duty.Epoch, stopped causes) 
 			return nil, err
 		}
 	}
-	unpaid := p.roll.dropUnpaid(read, positions)
+	unpaid, strays := p.roll.sortPayees(read, positions)
 	if err := cmp.Or(shareOut(read, held, positions), p.roll.checkHolders(held, epoch)); err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (p *pass) readEpoch(ctx context.Context, epoch duty.Epoch, stopped causes) 
 			}
 		}
 	})
-	fresh.Unlisted, fresh.Unpaid = idle.runs(), unpaid
+	fresh.Unlisted, fresh.Unpaid, fresh.Strays = idle.runs(), unpaid, strays
 	return fresh, err
 }
 

@@ -76,7 +76,7 @@ func (b books) paid(from, to duty.Epoch) *paid {
 				continue
 			}
 			earned, proposal := b.Earn(epoch, earner.Index(position))
-			customer := customers.Book{v.ID: {Terms: v.Customers}}.At(v.ID, epoch)
+			customer := customers.Book{v.ID: {History: customers.History{Terms: v.Customers}}}.At(v.ID, epoch)
 			p.gwei[account{earned.Index, customer}] += earned.ConsensusGwei()
 			p.customers[customer] += earned.ConsensusGwei()
 			p.missed += int64(earned.SyncDue - earned.SyncIncluded + earned.BlocksDue - earned.BlocksIncluded)

@@ -36,6 +36,7 @@ type Chain interface {
 type Asked struct {
 	Indices      []duty.ValidatorIndex
 	FeeRecipient func(duty.ValidatorIndex) duty.Address
+	HasHad       func(duty.ValidatorIndex, duty.Address) bool // as its fee recipient, then or earlier
 }
 
 // Listing is a validator's place in the chain's registry.
@@ -81,7 +82,11 @@ func (n *nodes) Draft(ctx context.Context, lives map[duty.ValidatorIndex]income.
 func (n *nodes) Read(ctx context.Context, epoch duty.Epoch, asked Asked) (*income.Epoch, error) {
 	n.Lives = make(map[duty.ValidatorIndex]income.Life, len(asked.Indices))
 	for _, index := range asked.Indices {
-		n.Lives[index] = income.Life{Activation: epoch, FeeRecipient: func(duty.Epoch) duty.Address { return asked.FeeRecipient(index) }}
+		n.Lives[index] = income.Life{
+			Activation:   epoch,
+			FeeRecipient: func(duty.Epoch) duty.Address { return asked.FeeRecipient(index) },
+			HasHad:       func(account duty.Address) bool { return asked.HasHad(index, account) },
+		}
 	}
 	return n.Reader.Read(ctx, epoch, asked.Indices)
 }

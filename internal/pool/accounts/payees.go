@@ -18,27 +18,24 @@ func (r *Roll) poolsRecipient(epoch duty.Epoch) duty.Address {
 	return r.FeeRecipient(&Validator{}, epoch)
 }
 
-func (r *Roll) hasOwnRecipient(v *Validator, epoch duty.Epoch) bool {
-	return r.FeeRecipient(v, epoch) != r.poolsRecipient(epoch)
-}
-
-// isPayee reports whether an account may get a validator's block of an epoch.
-// Builders hear of a change a little early or late. That does no harm while both accounts are the pool's.
-func (r *Roll) isPayee(paid duty.Address, v *Validator, epoch duty.Epoch) bool {
-	const lag = 4
-	if r.hasOwnRecipient(v, epoch) {
-		return paid == r.FeeRecipient(v, epoch)
-	}
-	for near := max(epoch, lag) - lag; near <= epoch+1; near++ {
-		if paid == r.poolsRecipient(near) {
-			return true
+// dueIn returns the epoch in which an account was due a validator's blocks, given that it has got one of some epoch.
+// That is an earlier one if the members or the builders have heard late of a change. Builders also hear an epoch early.
+func (r *Roll) dueIn(paid duty.Address, v *Validator, epoch duty.Epoch) (_ duty.Epoch, wasDue bool) {
+	near := []duty.Epoch{epoch, epoch + 1}
+	if paid != r.FeeRecipient(v, epoch) && r.Policies != nil {
+		for _, change := range slices.Backward(r.Policies(v)) {
+			if 0 < change.From && change.From <= epoch {
+				near = append(near, change.From-1)
+			}
 		}
 	}
-	return false
+	at := slices.IndexFunc(near, func(e duty.Epoch) bool { return paid == r.FeeRecipient(v, e) })
+	return near[max(at, 0)], at >= 0
 }
 
 // splitTerms begins a new term wherever a validator gains or loses a fee recipient of its own, and notes those that have one.
 // No sheet says who was paid, so the payouts tell by the term.
+// An account is the pool's while it is the pool's fee recipient, or if it was that when the validator was given it.
 func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	var begins []duty.Epoch
 	for _, term := range v.Customers {
@@ -50,12 +47,13 @@ func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	slices.Sort(begins)
 
 	var terms []customers.Term
-	wasOwn := false
+	var recipient duty.Address
+	wasOwn, wasPools := false, false
 	for _, from := range begins {
-		wasPools := func(p mandate.PoolPolicy) bool {
-			return p.From <= from && p.Policy.FeeRecipient == r.FeeRecipient(v, from)
+		if next := r.FeeRecipient(v, from); next != recipient {
+			recipient, wasPools = next, next == r.poolsRecipient(max(from, v.Joined))
 		}
-		name, isOwn := v.customer(termAt(v.Customers, from)), !slices.ContainsFunc(pools, wasPools)
+		name, isOwn := v.customer(termAt(v.Customers, from)), !wasPools && recipient != r.poolsRecipient(from)
 		if len(terms) > 0 && terms[len(terms)-1].Name == name && isOwn == wasOwn {
 			continue
 		}
@@ -78,23 +76,58 @@ type UnpaidBlock struct {
 	Unknown      codec.Unknown `json:"-"`
 }
 
-// dropUnpaid takes the value from each block that shows no payment to its fee recipient, and returns those.
-// It also returns those that may have paid more.
-// The members check whom a block of their own nodes pays, so such a block is a builder's.
-func (r *Roll) dropUnpaid(read *income.Epoch, positions map[duty.ValidatorIndex]int) (unpaid []UnpaidBlock) {
+// strayBlock has paid the account that was its validator's fee recipient in another epoch.
+type strayBlock struct {
+	Epoch    duty.Epoch `codec:"1,epoch"`     // its slot's
+	Slot     duty.Slot  `codec:"2,slot"`      // the block's
+	Position int        `codec:"3,position"`  // its proposer's, in the pool's log
+	DueIn    duty.Epoch `codec:"4,due_epoch"` // that other epoch
+	Gwei     int64      `codec:"5,gwei"`      // its value
+}
+
+// sortPayees takes the value from each block that shows no payment to any fee recipient of its validator's.
+// It returns those, with the ones that may have paid more, and the strays.
+// The members check whom a block of their own nodes pays, so an unpaid block is a builder's.
+func (r *Roll) sortPayees(read *income.Epoch, positions map[duty.ValidatorIndex]int) (unpaid []UnpaidBlock, strays []strayBlock) {
 	for i := range read.Proposals {
 		p := &read.Proposals[i]
-		isUnpaid := !p.Missed && !r.isPayee(p.FeeRecipient, &r.Validators[positions[p.Validator]], read.Epoch)
-		if isUnpaid {
+		if p.Missed {
+			continue
+		}
+		position := positions[p.Validator]
+		dueIn, isPaid := r.dueIn(p.FeeRecipient, &r.Validators[position], read.Epoch)
+		if dueIn != read.Epoch {
+			strays = append(strays, strayBlock{read.Epoch, p.Slot, position, dueIn, new(big.Int).Quo(p.Wei, big.NewInt(1e9)).Int64()})
+		}
+		if !isPaid {
 			if p.Wei = new(big.Int); p.Source == income.Local {
 				p.Source = income.Builder
 			}
 		}
-		if isUnpaid || p.UnprovenGwei > 0 {
+		if !isPaid || p.UnprovenGwei > 0 {
 			unpaid = append(unpaid, UnpaidBlock{
 				Epoch: read.Epoch, Slot: p.Slot, Index: p.Validator, Paid: p.FeeRecipient, UnprovenGwei: p.UnprovenGwei,
 			})
 		}
 	}
-	return unpaid
+	return unpaid, strays
+}
+
+// ownFees returns, by customer, what the chain has sent to the validators' own fee recipients.
+func (r *Report) ownFees() map[string]int64 {
+	sent := map[string]int64{}
+	add := func(v *Validator, term int32, gwei int64) {
+		if slices.Contains(v.OwnTerms, term) {
+			sent[v.customer(term)] += gwei
+		}
+	}
+	for l := range r.sums.lines() {
+		add(&r.roll.Validators[l.position], l.term, l.Figures.Execution())
+	}
+	for _, stray := range r.sums.straysIn(r.Span) {
+		v := &r.roll.Validators[stray.Position]
+		add(v, termAt(v.Customers, stray.Epoch), -stray.Gwei)
+		add(v, termAt(v.Customers, stray.DueIn), stray.Gwei)
+	}
+	return sent
 }

@@ -89,8 +89,15 @@ func (r *Report) Payouts(fees Fees) (*Payouts, error) {
 	all := &Payouts{Span: r.Span, Fees: fees}
 	pool := Payout{Role: PoolRole}
 	due := map[cluster.OperatorID]int64{}
-	for _, c := range r.customers() {
-		p := Payout{Role: CustomerRole, Name: c.name}
+	payees, sent := r.customers(), r.ownFees()
+	for _, name := range slices.Sorted(maps.Keys(sent)) {
+		byName := func(c customer, name string) int { return cmp.Compare(c.name, name) }
+		if at, hasEarned := slices.BinarySearchFunc(payees, name, byName); !hasEarned { // a seller's account was paid late
+			payees = slices.Insert(payees, at, customer{name: name})
+		}
+	}
+	for _, c := range payees {
+		p := Payout{Role: CustomerRole, Name: c.name, OwnRecipient: sent[c.name]}
 		operators := r.operators(c.lines)
 		earned := make([]int64, len(operators))
 		for i, o := range operators {
@@ -101,11 +108,6 @@ func (r *Report) Payouts(fees Fees) (*Payouts, error) {
 		total := p.Consensus + p.Execution
 		p.PoolFee, _ = fraction(max(0, total), int64(fees.Pool), int64(wholeRate))
 		p.OperatorFee, _ = fraction(max(0, total), int64(fees.Operators), int64(wholeRate))
-		for _, l := range c.lines {
-			if slices.Contains(r.roll.Validators[l.position].OwnTerms, l.term) {
-				p.OwnRecipient += l.Figures.Execution()
-			}
-		}
 		p.Gwei = total - p.PoolFee - p.OperatorFee - p.OwnRecipient
 		for i, part := range apportion(p.OperatorFee, earned) {
 			due[operators[i].OperatorID] += part

@@ -10,7 +10,9 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/survey"
@@ -26,6 +28,7 @@ type Roll struct {
 	NoCustomers error      // why the customers cannot be read. That stops reports, but no booking
 
 	FeeRecipient func(*Validator, duty.Epoch) duty.Address
+	Policies     func(*Validator) []mandate.PoolPolicy // each that it has had; nil if none has changed
 	IzarKeys     coordinator.IzarKeyFinder
 }
 
@@ -34,6 +37,7 @@ type Validator struct {
 	ID        manifest.Digest
 	PublicKey tbls.PublicKey
 	Graffiti  string                 // as it is now
+	Joined    duty.Epoch             // in which its first shares were dealt
 	Customers []customers.Term       // oldest first, from epoch 0; or none
 	OwnTerms  []int32                // the terms of Customers in which it has a fee recipient of its own
 	Members   [][]cluster.OperatorID // by generation; a stop has none
@@ -94,9 +98,16 @@ func (r *Roll) unseenStops(span Span) (stops []UnseenStop) {
 
 // ask names some validators, given their positions by index, with their fee recipients of an epoch.
 func (r *Roll) ask(positions map[duty.ValidatorIndex]int, epoch duty.Epoch) Asked {
-	return Asked{slices.Collect(maps.Keys(positions)), func(index duty.ValidatorIndex) duty.Address {
-		return r.FeeRecipient(&r.Validators[positions[index]], epoch)
-	}}
+	return Asked{
+		Indices: slices.Collect(maps.Keys(positions)),
+		FeeRecipient: func(index duty.ValidatorIndex) duty.Address {
+			return r.FeeRecipient(&r.Validators[positions[index]], epoch)
+		},
+		HasHad: func(index duty.ValidatorIndex, account duty.Address) bool {
+			_, wasDue := r.dueIn(account, &r.Validators[positions[index]], epoch)
+			return wasDue
+		},
+	}
 }
 
 func (r *Roll) epochNow() duty.Epoch {
@@ -134,6 +145,7 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 		Chain: head.Chain(), Until: until, Behind: look.CheckCurrent(), IzarKeys: look.IzarKeyFinder(),
 		Validators: make([]Validator, final.ValidatorIDs), Operators: map[cluster.OperatorID]string{},
 		FeeRecipient: func(v *Validator, epoch duty.Epoch) duty.Address { return head.PolicyAt(v.ID, epoch).FeeRecipient },
+		Policies:     func(v *Validator) []mandate.PoolPolicy { return head.PolicyChanges(v.ID) },
 	}
 	for id, record := range head.Operators {
 		roll.Operators[id] = record.Name
@@ -145,6 +157,7 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 			continue
 		}
 		entry := Validator{ID: v.ValidatorID, PublicKey: v.PublicKey, Graffiti: head.PolicyAt(v.ValidatorID, roll.epochNow()).Graffiti}
+		entry.Joined = max(v.Generation(0).FirstEpoch, poolstate.Lead) - poolstate.Lead
 		for _, generation := range v.Generations {
 			entry.Members = append(entry.Members, generation.Members)
 		}

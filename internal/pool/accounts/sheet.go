@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -30,7 +31,9 @@ type sheet struct {
 	// Unlisted are the validators that the pool held, and that the chain was not known to have activated.
 	Unlisted []unlistedRun `codec:"5,unlisted"`
 	// Unpaid are the blocks that show no payment to their fee recipient.
-	Unpaid  []UnpaidBlock `codec:"100,unpaid_blocks"`
+	Unpaid []UnpaidBlock `codec:"100,unpaid_blocks"`
+	// Strays are the blocks that have paid their validator's fee recipient of another epoch.
+	Strays  []strayBlock `codec:"101,stray_blocks"`
 	Unknown codec.Unknown
 }
 
@@ -158,6 +161,7 @@ type sums struct {
 	byPosition [][]line
 	unlisted   []unlistedRun // of all its sheets
 	unpaid     []UnpaidBlock // likewise
+	strays     []strayBlock  // likewise
 
 	// These are kept from one sheet to the next, for their memory.
 	plain   bytes.Buffer
@@ -205,7 +209,7 @@ func (t *sums) addSheet(s *sheet, chosen choice) error {
 		return s.errUnreadable()
 	}
 	t.entries, t.unlisted = t.entries[:0], append(t.unlisted, s.Unlisted...)
-	t.unpaid = append(t.unpaid, s.Unpaid...)
+	t.unpaid, t.strays = append(t.unpaid, s.Unpaid...), append(t.strays, s.Strays...)
 	in := scanner{rest: t.plain.Bytes()}
 	for position := 0; len(in.rest) > 0; {
 		number := int(in.under(uint64(len(t.entries) + 1)))
@@ -232,20 +236,32 @@ func (t *sums) addSheet(s *sheet, chosen choice) error {
 // add adds other sums, or with a sign of -1 takes them off.
 func (t *sums) add(other *sums, sign int64) {
 	t.unlisted, t.unpaid = append(t.unlisted, other.unlisted...), append(t.unpaid, other.unpaid...)
+	t.strays = append(t.strays, other.strays...)
 	for l := range other.lines() {
 		t.at(l.position, l.generation, l.term).add(&l.Row, sign)
 	}
 }
 
-// unpaidIn returns, in order, a span's unpaid blocks.
-func (t *sums) unpaidIn(span Span) (unpaid []UnpaidBlock) {
-	for _, block := range t.unpaid {
-		if span.overlaps(Span{block.Epoch, block.Epoch}) {
-			unpaid = append(unpaid, block)
+func (t *sums) unpaidIn(span Span) []UnpaidBlock {
+	return blocksIn(span, t.unpaid, func(b UnpaidBlock) (duty.Epoch, duty.Slot) { return b.Epoch, b.Slot })
+}
+
+func (t *sums) straysIn(span Span) []strayBlock {
+	return blocksIn(span, t.strays, func(b strayBlock) (duty.Epoch, duty.Slot) { return b.Epoch, b.Slot })
+}
+
+// blocksIn returns those of a span, in order and each once.
+func blocksIn[Block any](span Span, all []Block, when func(Block) (duty.Epoch, duty.Slot)) (some []Block) {
+	bySlot := map[duty.Slot]Block{}
+	for _, block := range all {
+		if epoch, slot := when(block); span.overlaps(Span{epoch, epoch}) {
+			bySlot[slot] = block
 		}
 	}
-	slices.SortFunc(unpaid, func(a, b UnpaidBlock) int { return cmp.Compare(a.Slot, b.Slot) })
-	return slices.Compact(unpaid)
+	for _, slot := range slices.Sorted(maps.Keys(bySlot)) {
+		some = append(some, bySlot[slot])
+	}
+	return some
 }
 
 // lines yields all lines, by position and then by generation.

@@ -47,7 +47,7 @@ func (s store) sum(ctx context.Context, span Span, t terms) (_ *sums, missing []
 			a.wanted, a.missing = nil, nil
 		}
 	}
-	total := &sums{byPosition: adders[0].byPosition, unlisted: adders[0].unlisted, unpaid: adders[0].unpaid}
+	total := &sums{byPosition: adders[0].byPosition, unlisted: adders[0].unlisted, unpaid: adders[0].unpaid, strays: adders[0].strays}
 	for i := 1; i < len(adders); i++ {
 		total.add(&adders[i].sums, 1)
 	}

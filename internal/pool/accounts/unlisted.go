@@ -50,7 +50,7 @@ func (t *sums) sheet(pool manifest.Digest, span Span) *sheet {
 		}
 	}
 	fresh := newSheet(pool, span, t.lines())
-	fresh.Unlisted, fresh.Unpaid = idle.runs(), t.unpaidIn(span)
+	fresh.Unlisted, fresh.Unpaid, fresh.Strays = idle.runs(), t.unpaidIn(span), t.straysIn(span)
 	return fresh
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/ownpolicy"
@@ -33,7 +34,8 @@ func (p *Pool) Settings(ctx context.Context) ([]settings.Row, error) {
 // SettingsEpochs says from when changed settings hold.
 type SettingsEpochs struct {
 	Policies duty.Epoch // zero for as soon as they safely can
-	// Customers is nil for the next epoch. A validator's first customer then has it from the start.
+	// Customers is nil for the next epoch, or for that of a new fee recipient.
+	// A validator's first customer then has it from the start.
 	Customers *duty.Epoch
 }
 
@@ -84,20 +86,33 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 	if err != nil && !IsHandedOn(err) {
 		return first, err
 	}
-	return first, cmp.Or(p.changeCustomers(changes, from.Customers, next), err)
+	return first, cmp.Or(p.changeCustomers(changes, from.Customers, next, first), err)
 }
 
-func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next duty.Epoch) error {
-	now := time.Now()
+// changeCustomers begins a buyer with its validator's new fee recipient, since the seller's account is paid until then.
+func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next, policiesFrom duty.Epoch) error {
+	now, recipientFrom := time.Now(), map[manifest.Digest]duty.Epoch{}
+	for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.FeeRecipient }) {
+		recipientFrom[change.ValidatorID] = policiesFrom
+	}
 	return p.folder.DecideCustomers(func(book customers.Book) {
 		for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.Customer }) {
-			term := customers.Term{Name: change.To}
-			if from != nil {
-				term.From = *from
-			} else if len(book.Terms(change.ValidatorID)) > 0 {
-				term.From = next
+			id := change.ValidatorID
+			begins := max(next, recipientFrom[id])
+			coming := p.State().OwnPoliciesFrom(id, next) // an interrupted run may have ordered the recipient
+			for i := 1; i < len(coming); i++ {
+				if coming[i].Own.FeeRecipient != coming[i-1].Own.FeeRecipient && coming[i].From <= next+2*poolstate.Lead {
+					begins = max(begins, coming[i].From)
+				}
 			}
-			book.Assign(change.ValidatorID, term, now)
+			switch {
+			case from != nil:
+				book.Assign(id, customers.Term{From: *from, Name: change.To}, now)
+			case len(book.Terms(id)) > 0:
+				book.Assign(id, customers.Term{From: begins, Name: change.To}, now)
+			default:
+				book.AssignFirst(id, change.To, begins, now)
+			}
 		}
 	})
 }

@@ -63,8 +63,16 @@ type History struct {
 	Changed int64 `codec:"2,changed_ns"`
 }
 
+// Entry is a history, and how much of it somebody has stated.
+type Entry struct {
+	History
+	// AssumedUntil is the first epoch that somebody has named, in a copy of the book that had never heard of the validator.
+	// Another copy may know better whose the epochs before it are.
+	AssumedUntil duty.Epoch
+}
+
 // Book has each validator's history, by the validator's id. A nil Book can be read.
-type Book map[manifest.Digest]History
+type Book map[manifest.Digest]Entry
 
 // Terms returns a validator's terms. The first is from epoch 0, unless there are none.
 func (b Book) Terms(validator manifest.Digest) []Term { return b[validator].Terms }
@@ -97,15 +105,28 @@ func (b Book) With(validator manifest.Digest, term Term) []Term {
 
 // Assign gives a validator the terms that With returns.
 func (b Book) Assign(validator manifest.Digest, term Term, now time.Time) {
-	if terms := b.With(validator, term); !slices.Equal(terms, b.Terms(validator)) {
-		b[validator] = History{terms, max(now.UnixNano(), b[validator].Changed+1)} // clocks differ
+	b.assign(validator, term, term.From, now)
+}
+
+// AssignFirst gives a validator with no terms a customer from the start, unless another copy has one before an epoch.
+func (b Book) AssignFirst(validator manifest.Digest, name string, surelyFrom duty.Epoch, now time.Time) {
+	b.assign(validator, Term{Name: name}, surelyFrom, now)
+}
+
+func (b Book) assign(validator manifest.Digest, term Term, surelyFrom duty.Epoch, now time.Time) {
+	former, isKnown := b[validator]
+	if isKnown {
+		surelyFrom = min(surelyFrom, former.AssumedUntil)
+	}
+	if terms := b.With(validator, term); !slices.Equal(terms, former.Terms) {
+		b[validator] = Entry{History{terms, max(now.UnixNano(), former.Changed+1)}, surelyFrom} // clocks differ
 	}
 }
 
 // CheckNotBackdated fails if the last change among some validators holds only from after an epoch.
 // To give them the customers that they have, from that epoch, would change nothing and pass for a correction.
 func (b Book) CheckNotBackdated(validators []manifest.Digest, from duty.Epoch) error {
-	var last History
+	var last Entry
 	var begins duty.Epoch
 	for _, validator := range validators {
 		if h := b[validator]; len(h.Terms) > 0 && h.Changed >= last.Changed {
@@ -128,40 +149,65 @@ type Group struct {
 	Validators []manifest.Digest   `codec:"2,validator_ids"` // sorted
 }
 
-// Groups returns the same list for the same book.
-func (b Book) Groups() (groups []Group) {
+// Groups returns the same lists for the same book. The second has each group's AssumedUntil, or is nil if all are zero.
+func (b Book) Groups() (groups []Group, assumedUntil []duty.Epoch) {
 	places := map[string]int{}
 	byID := func(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
 	for _, validator := range slices.SortedFunc(maps.Keys(b), byID) {
-		history := b[validator]
-		encoded := string(codec.Marshal(&history))
+		entry := b[validator]
+		encoded := fmt.Sprint(entry.AssumedUntil, " ", string(codec.Marshal(&entry.History)))
 		place, known := places[encoded]
 		if !known {
-			place, places[encoded], groups = len(groups), len(groups), append(groups, Group{History: history})
+			place, places[encoded] = len(groups), len(groups)
+			groups, assumedUntil = append(groups, Group{History: entry.History}), append(assumedUntil, entry.AssumedUntil)
 		}
 		groups[place].Validators = append(groups[place].Validators, validator)
 	}
-	return groups
+	if groups == nil || slices.Max(assumedUntil) == 0 {
+		return groups, nil
+	}
+	return groups, assumedUntil
+}
+
+// BookOf undoes Groups. It gives each name its one spelling.
+func BookOf(groups []Group, assumedUntil []duty.Epoch) Book {
+	b := Book{}
+	for place, group := range groups {
+		entry := Entry{History: History{slices.Clone(group.Terms), group.Changed}}
+		for i := range entry.Terms {
+			entry.Terms[i].Name = Canonical(entry.Terms[i].Name)
+		}
+		if place < len(assumedUntil) {
+			entry.AssumedUntil = assumedUntil[place]
+		}
+		for _, validator := range group.Validators {
+			b[validator] = entry
+		}
+	}
+	return b
 }
 
 // IsBehind reports whether Merge would change some validator's terms.
-func (b Book) IsBehind(groups []Group) bool {
+func (b Book) IsBehind(other Book) bool {
 	merged := maps.Clone(b)
-	merged.Merge(groups)
-	return !maps.EqualFunc(b, merged, func(ours, theirs History) bool { return slices.Equal(ours.Terms, theirs.Terms) })
+	merged.Merge(other)
+	return !maps.EqualFunc(b, merged, func(ours, theirs Entry) bool { return slices.Equal(ours.Terms, theirs.Terms) })
 }
 
-// Merge takes from another copy of the book each history that is later than ours. It gives each name its one spelling.
-func (b Book) Merge(groups []Group) {
-	for _, group := range groups {
-		group.Terms = slices.Clone(group.Terms)
-		for i := range group.Terms {
-			group.Terms[i].Name = Canonical(group.Terms[i].Name)
+// Merge takes in another copy of the book. Of two histories the later one counts, but for the epochs that it only assumes.
+func (b Book) Merge(other Book) {
+	for validator, later := range other {
+		earlier, isKnown := b[validator]
+		if earlier.Changed >= later.Changed {
+			earlier, later = later, earlier
 		}
-		for _, validator := range group.Validators {
-			if b[validator].Changed < group.Changed {
-				b[validator] = group.History
-			}
+		if b[validator] = later; !isKnown || earlier.AssumedUntil >= later.AssumedUntil {
+			continue
+		}
+		b[validator] = Entry{History{earlier.Terms, later.Changed}, earlier.AssumedUntil}
+		for _, term := range later.Terms {
+			term.From = max(term.From, later.AssumedUntil)
+			b[validator] = Entry{History{b.With(validator, term), later.Changed}, earlier.AssumedUntil}
 		}
 	}
 }

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"reflect"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/store"
@@ -25,13 +28,17 @@ type signedCustomers struct {
 	Groups    []customers.Group  `codec:"2,groups"`             // each validator is in at most one
 	Signer    manifest.Key       `codec:"3,hot_key"`            // the signer. The store's copy counts only if the log names this key
 	Signature manifest.Signature `codec:"4,signature,unsigned"` // by that key
-	Unknown   codec.Unknown
-	Original  codec.Original
+	// AssumedUntil has, for each group, the epoch before which another copy's history counts over this one's.
+	AssumedUntil []duty.Epoch `codec:"100,assumed_until"`
+	Unknown      codec.Unknown
+	Original     codec.Original
 }
 
 func (s *signedCustomers) isWhole(pool manifest.Digest) bool {
 	return s.Pool == pool && s.Signer.Signed(manifest.SignedDigest(customersFormat, *s), s.Signature)
 }
+
+func (s *signedCustomers) book() customers.Book { return customers.BookOf(s.Groups, s.AssumedUntil) }
 
 // Customers returns what the folder and the store know together. hotKey is the one that the log names.
 func (f *Folder) Customers(hotKey manifest.Key) (customers.Book, error) {
@@ -45,24 +52,28 @@ var ErrForeignCustomers = errors.New("the store's customers were edited, or are 
 	"copy that from a folder that has it, or run `splitkey pool settings apply`")
 
 // readCustomers also returns both copies. One that is missing, or does not count, is nil.
-// A store that is not shared gets no change before the file does, so there the file alone counts, also if it was restored.
+// A store that is not shared gets no change before the file does, so a file that is behind it was restored.
+// That file then counts for the validators that it lists.
 func (f *Folder) readCustomers(hotKey manifest.Key) (customers.Book, [2]*signedCustomers, error) {
 	filed, fileErr := f.filedCustomers()
 	stored, storeErr := store.LatestDocument(f.Store, customersFormat)
 	book, err := customers.Book{}, errors.Join(fileErr, storeErr)
 	if filed != nil {
-		book.Merge(filed.Groups)
+		book = filed.book()
 	}
 	isNeeded := filed == nil || f.Store.IsShared()
 	switch {
 	case err != nil || stored == nil:
 	case stored.Signer != hotKey || !stored.isWhole(f.Pool):
-		if isNeeded && book.IsBehind(stored.Groups) {
+		if isNeeded && book.IsBehind(stored.book()) {
 			err = ErrForeignCustomers
 		}
 		stored = nil
 	case isNeeded:
-		book.Merge(stored.Groups)
+		book.Merge(stored.book())
+	default:
+		book = stored.book()
+		maps.Copy(book, filed.book())
 	}
 	return book, [2]*signedCustomers{filed, stored}, err
 }
@@ -77,7 +88,8 @@ func (f *Folder) filedCustomers() (*signedCustomers, error) {
 	}
 	filed, _, err := customersFormat.DecodeFirst(data) // Decode would refuse over 65,536 validators
 	if err != nil || !filed.isWhole(f.Pool) {
-		return nil, fmt.Errorf("%s is damaged, or is another pool's: restore it, or move it away to go by the store's copy",
+		return nil, fmt.Errorf("%s is damaged, or is another pool's: move it away to go by the store's copy. "+
+			"Restore it only if the store is lost too, since a backup undoes each later sale",
 			f.Path(CustomersFile))
 	}
 	return filed, nil
@@ -101,12 +113,18 @@ func (f *Folder) updateCustomers(signer manifest.Key, replacesForeign bool, chan
 	if err != nil && !isForeign {
 		return err
 	}
+	if stored := copies[1]; stored != nil && book.IsBehind(stored.book()) { // no other copy has what a restored file undoes
+		if err := disk.Save(f.Path(CustomersFile+".undone"), customersFormat.Encode(stored)); err != nil {
+			return err
+		}
+	}
 	if change(book); len(book) == 0 {
 		return nil
 	}
-	next := signedCustomers{Pool: f.Pool, Groups: book.Groups(), Signer: manifest.KeyOf(f.hotKey)}
+	next := signedCustomers{Pool: f.Pool, Signer: manifest.KeyOf(f.hotKey)}
+	next.Groups, next.AssumedUntil = book.Groups()
 	isCurrent := func(one *signedCustomers) bool {
-		return one != nil && one.Signer == next.Signer && reflect.DeepEqual(one.Groups, next.Groups)
+		return one != nil && one.Signer == next.Signer && reflect.DeepEqual(one.Groups, next.Groups) && slices.Equal(one.AssumedUntil, next.AssumedUntil)
 	}
 	if isCurrent(copies[0]) && isCurrent(copies[1]) {
 		return nil

@@ -102,7 +102,7 @@ func (v valuer) valuePayload(ctx context.Context, p *Proposal, hash duty.Root) e
 	if len(b.outcomes) == 0 {
 		return nil
 	}
-	if *b.Coinbase == wanted {
+	if hasHad := v.Lives[p.Validator].HasHad; *b.Coinbase == wanted || hasHad != nil && hasHad(*b.Coinbase) {
 		return v.noteInnerGain(ctx, p, b)
 	}
 	position := len(b.outcomes) - 1

@@ -35,6 +35,7 @@ type Life struct {
 	WantedFrom duty.Epoch // no earlier epoch is drafted for it
 	// FeeRecipient, if set, returns its setting in an epoch. That helps to tell a builder's payment from fees.
 	FeeRecipient func(duty.Epoch) duty.Address
+	HasHad       func(duty.Address) bool // if set, it also knows the former fee recipients
 }
 
 // source is one beacon node, and how far its chain had come when a reading began.
