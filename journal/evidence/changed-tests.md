@@ -1509,3 +1509,16 @@ Additions, renames and new signatures are left out. No test was deleted, and no 
 
 K12 is no bug. Without a flag, a repeat and a second order are the same command line, and the promise of a safe repeat names those flags.
 `Tips.MayExit` waits for finality, or each fork would grant a delegation's count anew. A delegated key's first exit therefore misses StakeWise's 10 s, and `docs/integrations.md` says to sign it beforehand.
+
+## The tests of upgrades, mended
+
+Their author wrote this table. It answers five rows of [Since v0.3.0](#since-v030).
+
+| Test | Now |
+|---|---|
+| `TestDrawnUpgrades` | Both excuses for S544 are gone, and seeds 1100 and 1471 pass. A lane that is open counts as migrated, even if the command then fails on its claims |
+| `TestScriptAPoolOfTheThirdReleaseUpgradesOneByOne` | It has its stop again. The stopped key owes each vote up to its exported history, and 638 of 638 land. The tests of the two earlier releases share that count, and had come to fail without it |
+| `TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded` | The untouched copy must exit 1 for its hot key, and succeed with `--read-only` |
+| Mutants `halt-has-no-guard`, `halt-has-no-guard-after-a-restart` | Each removes both guards of a halt, and a test of whole operators catches it |
+| `TestFoldersThatAreUpgradedAtOnceSignBeforeTheMigration` | It also runs on v0.1.0, where it failed as written. A lone image of v0.1.0 plans with no start check, so its plans cannot show recent use. That case demands no vote, advice to migrate, and every vote after a vouch |
+| `TestAPoolMigratesWithoutHalfOfItsWitnesses` | It had stand-ins and no guardian. It now runs whole operators, which must also sign and reshare |

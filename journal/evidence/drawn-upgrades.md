@@ -1,8 +1,8 @@
 # Drawn upgrades from v0.2.0
 
-**2027-01-09 · commit 91785357 · holds, but for the open cases below**
+**2027-01-09 · commit cba83755 · holds, but for one open case**
 
-**Result:** In 640 new seeds no two committees voted for one key, and no halted key voted, outside two known issues. An earlier 780 seeds had found one bug and one false message. We did not reach 10,000 seeds.
+**Result:** In 400 new seeds no halted key voted, and no two committees voted for one key outside [S515](../bugs/S515.md). Earlier seeds had found two bugs and one false message. We did not reach 10,000 seeds.
 
 `make upgrade-histories` runs eight whole operators from v0.2.0's folders, in virtual time. It draws a move, outages of machines and of each kind of node, restores, forks, takeovers, true vouches and the migration.
 Each operator has a beacon node of its own, which notes the votes that it publishes. A seed takes about three CPU-seconds.
@@ -12,13 +12,14 @@ Each operator has a beacon node of its own, which notes the votes that it publis
 | 2496cc1c, without the operators' rules for halts, vouches and idle keys | 1 to 120 | 16 | 3 | 3 | 4 |
 | f0adfb6e, with them | 1001 to 1780 | 3 | 17 | 2 | 1 |
 | 91785357 | 2001 to 2640 | 0 | 13 | 5 | 1 |
+| cba83755, with the lease | 3001 to 3400 | 0 | 15 | not excused | not excused |
 
 ## The three failures
 
 | Seed | What happened | What changed |
 |---|---|---|
-| 1100 | The logged members confirmed a halt, and the command said that the key misses its duties. The members of a dropped move signed on, with no execution node | The command speaks only for the logged members. The judge now counts the others under S544 |
-| 1471 | All witnesses were restored to before a move, whose members had no execution node. The opening let the witnesses sign beside them | Only the judge. It had counted a lost move under S544 only after a fork or a takeover |
+| 1100 | The logged members confirmed a halt, and the command said that the key misses its duties. The members of a dropped move signed on, with no execution node | The command speaks only for the logged members. The judge excused the others, until [S544](../bugs/S544.md) was fixed. The seed now passes with no excuse |
+| 1471 | All witnesses were restored to before a move, whose members had no execution node. The opening let the witnesses sign beside them | At first only the judge. Since the fix of S544, the seed passes with no excuse |
 | 1645 | Members never read the opening, although everything ran | [S546](../bugs/S546.md) is fixed |
 
 ## Left out
