@@ -7,7 +7,8 @@
 //   - Each holder challenges the newest members until they have proved their parts, and again after each new link.
 //     That is how a newcomer, or a member with an old vault, learns that there is a key. It then asks for its secrets,
 //     and for the table.
-//   - While a leaver is there, nobody hands over before the newcomer has proved its part.
+//   - While a leaver is there, nobody hands over before the newcomer has proved its part. A member that has lost its
+//     table waits only for the secrets.
 //   - A leaver erases its part once its BLS share is gone, and all four members have just proved theirs.
 package reseating
 
@@ -42,7 +43,7 @@ type Agent struct {
 	holdings map[sharedb.ValidatorID]*izarkey.Holding // of listed
 	told     map[sharedb.ValidatorID]bool             // a peer has challenged us, and we may lack something
 	lacking  map[sharedb.ValidatorID]Trouble
-	proved   map[keyMember]uint32    // the generation for which each has last proved its part
+	proved   map[keyMember]proof
 	failing  map[keyMember]time.Time // since when each has answered without its secrets
 	checked  map[xmss.PublicKey]tableCheck
 }
@@ -59,7 +60,7 @@ func New(env keyenv.Env, tables izarkey.Tables) *Agent {
 		Env: env, tables: tables, self: env.ShareDB.Contents().Record.Identity,
 		woken: make(chan struct{}, 1), tablesWoken: make(chan struct{}, 1),
 		told: map[sharedb.ValidatorID]bool{}, lacking: map[sharedb.ValidatorID]Trouble{},
-		proved: map[keyMember]uint32{}, failing: map[keyMember]time.Time{}, checked: map[xmss.PublicKey]tableCheck{},
+		proved: map[keyMember]proof{}, failing: map[keyMember]time.Time{}, checked: map[xmss.PublicKey]tableCheck{},
 	}
 }
 
@@ -78,7 +79,7 @@ func (a *Agent) Linked(peer cluster.OperatorID) {
 	identity := a.ShareDB.Contents().Peers[peer].Identity
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	maps.DeleteFunc(a.proved, func(f keyMember, _ uint32) bool { return f.identity == identity })
+	maps.DeleteFunc(a.proved, func(f keyMember, _ proof) bool { return f.identity == identity })
 	if len(a.holdings) > 0 {
 		wait.Signal(a.woken)
 	}

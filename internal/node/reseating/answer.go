@@ -45,9 +45,9 @@ func (a *Agent) Prove(log *poolstate.State, caller manifest.Key, q keyapi.SeatCh
 	if !hasSat {
 		return none, errNoSeat
 	}
-	proof := prove(k.secretsIn(q.Generation), k.holding.Seat, seat, q.Challenge, a.self)
-	proof.HasTable = a.hasTable(k.holding)
-	return proof, nil
+	answer := prove(k.secretsIn(q.Generation), k.holding.Seat, seat, q.Challenge, a.self)
+	answer.HasTable = a.hasTable(k.holding)
+	return answer, nil
 }
 
 // prove also covers the prover's identity, since a leaver and its successor have the same seat.

@@ -56,18 +56,24 @@ func (a *Agent) challenges(k *key) (challenges []*challenge) {
 	isSettled := sits && known && v.Newest().Generation >= newest.Generation
 	name := keyapi.GenerationName{ValidatorID: k.validatorID.Number, Generation: newest.Generation}
 	for _, member := range newest.Members {
-		if member.Identity != a.self && (!isSettled || !a.hasProved(k, member, newest.Generation)) {
+		if member.Identity != a.self && (!isSettled || !a.hasProved(k, member, proof{newest.Generation, true})) {
 			challenges = append(challenges, &challenge{to: member, question: keyapi.SeatChallenge{GenerationName: name, Challenge: txmss.DrawKey()}})
 		}
 	}
 	return challenges
 }
 
-func (a *Agent) hasProved(k *key, member manifest.Member, generation uint32) bool {
+// proof is what a member has last shown: its secrets for a generation, and perhaps the table.
+type proof struct {
+	generation uint32
+	hasTable   bool
+}
+
+func (a *Agent) hasProved(k *key, member manifest.Member, want proof) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	proved, has := a.proved[keyMember{k.validatorID, member.Identity}]
-	return has && proved == generation
+	return has && proved.generation == want.generation && (proved.hasTable || !want.hasTable)
 }
 
 func (a *Agent) noteProof(k *key, c *challenge) (holds bool) {
@@ -79,15 +85,13 @@ func (a *Agent) noteProof(k *key, c *challenge) (holds bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	delete(a.proved, f)
-	if holds = hasSecrets && got.HasTable; holds {
-		a.proved[f] = c.question.Generation
-	}
 	if hasSecrets {
+		a.proved[f] = proof{c.question.Generation, got.HasTable}
 		delete(a.failing, f)
 	} else if a.failing[f].IsZero() && (got != nil || c.refusal != "" && c.refusal != errNotFinal.Error()) {
 		a.failing[f] = time.Now()
 	}
-	return holds
+	return hasSecrets && got.HasTable
 }
 
 // CheckHandover returns why a validator would be worse off under Izar if we handed it over to its newest generation now.
@@ -107,7 +111,8 @@ func (a *Agent) CheckHandover(pool manifest.Digest, to keyapi.GenerationName) er
 	}
 	seat, changed := k.lineups[at].Changed(&k.lineups[at-1])
 	leaver, newcomer := k.lineups[at-1].Members[seat], k.lineups[at].Members[seat]
-	if !changed || newcomer.Identity == a.self || a.hasProved(k, newcomer, to.Generation) {
+	// A member with no table signs nothing under Izar as it is, and all may have lost theirs. The leaver keeps its own.
+	if !changed || newcomer.Identity == a.self || a.hasProved(k, newcomer, proof{to.Generation, !a.lacksTable(k.holding)}) {
 		return nil
 	}
 	if slices.Contains(a.Host.Unlinked(), c.LocalIDs()[leaver.Identity]) {

@@ -36,6 +36,14 @@ func (a *Agent) hasTable(h *izarkey.Holding) bool {
 	return checked && last.err == nil && a.tables.Has(&h.Certificate)
 }
 
+// lacksTable reports whether our table is known to be missing or damaged. One that is yet to be checked is neither.
+func (a *Agent) lacksTable(h *izarkey.Holding) bool {
+	a.mu.Lock()
+	damage := a.checked[h.Certificate.Key].err
+	a.mu.Unlock()
+	return damage != nil || !a.tables.Has(&h.Certificate)
+}
+
 func (a *Agent) noteTable(h *izarkey.Holding, err error, unsound fs.FileInfo) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

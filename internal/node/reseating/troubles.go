@@ -77,10 +77,7 @@ func (a *Agent) IsIncomplete(pool manifest.Digest, validator tbls.PublicKey) boo
 	if k == nil || k.holding == nil {
 		return false
 	}
-	a.mu.Lock()
-	damage := a.checked[k.holding.Certificate.Key].err
-	a.mu.Unlock()
-	return damage != nil || !a.tables.Has(&k.holding.Certificate) || len(k.secretsIn(k.lineups.Newest().Generation).Coins) == 0
+	return a.lacksTable(k.holding) || len(k.secretsIn(k.lineups.Newest().Generation).Coins) == 0
 }
 
 // whoLacks names the members that have been without their secrets for longer than a repair takes. They may not know it:

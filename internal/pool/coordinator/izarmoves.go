@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -96,9 +97,25 @@ func (c *command) findLackingNewcomers(validators []*validator) map[tbls.PublicK
 	custodies := izarkeys.Pool{Caller: c.Caller(), Silent: c.silent}.Custodies(c.ctx, moved)
 	lacking := map[tbls.PublicKey]bool{}
 	for _, v := range moved {
-		lacking[v.PublicKey] = slices.Contains(custodies[v.PublicKey].Lacking, newcomerOf(v))
+		custody := custodies[v.PublicKey]
+		lacking[v.PublicKey] = slices.Contains(custody.Lacking, newcomerOf(v)) && !c.izarKeyIsLost(v, custody)
 	}
 	return lacking
+}
+
+// izarKeyIsLost reports whether a key cannot sign, whatever its newcomer is sent. No move waits for such a key, and
+// `pool status` names it.
+func (c *command) izarKeyIsLost(v *validator, custody izarkeys.Custody) bool {
+	const tooMany = txmss.Members - txmss.Threshold + 1
+	if len(custody.Bare) == tooMany && slices.Contains(custody.Bare, newcomerOf(v)) {
+		// The leaver may still have that seat's secrets. Only its own word rules that out.
+		before := *v
+		before.Generations = v.Generations[:len(v.Generations)-1]
+		former := izarkeys.Pool{Caller: c.Caller(), Silent: c.silent}.Custodies(c.ctx, []*validator{&before})
+		return len(former[v.PublicKey].Bare) >= tooMany
+	}
+	certificate := c.izarCertificates[v.PublicKey]
+	return len(custody.Bare) >= tooMany || certificate != nil && c.nobodyHasTable(certificate, custody)
 }
 
 // izarKeysCount reports whether Heze or Izar may have come: only a beacon node that answers rules that out.
@@ -107,7 +124,7 @@ func (c *command) izarKeysCount() bool {
 	return err != nil || rules.Name == duty.Heze || rules.HashBased
 }
 
-// dropReady asks the members, and drops the jobs whose newcomer is ready, or whose validator has no leanXMSS key.
+// dropReady asks the members, and drops the jobs whose newcomer is ready, or whose validator has no leanXMSS key left.
 func (c *command) dropReady(newcomers map[*keyjob.Job]cluster.OperatorID) (dropped bool) {
 	var validators []*validator
 	for j := range newcomers {
@@ -115,9 +132,10 @@ func (c *command) dropReady(newcomers map[*keyjob.Job]cluster.OperatorID) (dropp
 	}
 	custodies := izarkeys.Pool{Caller: c.Caller()}.Custodies(c.ctx, validators)
 	for j, newcomer := range newcomers {
-		key := c.State().Validator(j.ValidatorID).PublicKey
+		v := c.State().Validator(j.ValidatorID)
+		key := v.PublicKey
 		mayHaveKey := c.izarCertificates[key] != nil || custodies[key].Holders > 1 || c.ctx.Err() != nil
-		if !mayHaveKey || slices.Contains(custodies[key].Ready, newcomer) {
+		if !mayHaveKey || slices.Contains(custodies[key].Ready, newcomer) || c.izarKeyIsLost(v, custodies[key]) {
 			delete(newcomers, j)
 			dropped = true
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -120,12 +121,17 @@ func (p *Pool) addIzarKey(to *requests.Validator, v *validator, key *izarkeys.Ke
 	if custody.Key != key.Certificate.Key {
 		custody.Holders, custody.Ready, custody.Lacking = 0, nil, cluster.Union(custody.Lacking, custody.Ready)
 	}
-	_, copyErr := os.Stat(key.TablePath(p.folder.Path("")))
-	lacksTable := to.XMSS != nil && len(custody.Lacking) == txmss.Members && errors.Is(copyErr, os.ErrNotExist)
+	lacksTable := to.XMSS != nil && p.nobodyHasTable(&key.Certificate, custody)
 	lacksSecrets := custody.Answered-custody.Holders > txmss.Members-txmss.Threshold
 	isMoving := v.NextGeneration() > 1 && v.Newest().FirstEpoch >= p.State().EpochAt(time.Now()) // a newcomer may not have its part yet
 	to.XMSSLacking, to.XMSSUnseen, to.XMSSLost = custody.Lacking, len(custody.Ready) < txmss.Threshold, (lacksSecrets || lacksTable) && !isMoving
 	return nil
+}
+
+// nobodyHasTable reports whether no member can sign with a key, and this folder has no copy of its table.
+func (p *Pool) nobodyHasTable(key *izarkey.Certificate, custody izarkeys.Custody) bool {
+	_, err := os.Stat(izarkey.TablesIn(p.folder.Path("")).TablePath(key.Key))
+	return len(custody.Lacking) == txmss.Members && errors.Is(err, os.ErrNotExist)
 }
 
 // IzarKeys is for beacon.Client.KnowIzarKeys.

@@ -225,6 +225,7 @@ type Custody struct {
 	Making            int // how many have an unfinished ceremony
 	// Ready say that they could sign with it. Lacking are the others that have answered.
 	Ready, Lacking []cluster.OperatorID
+	Bare           []cluster.OperatorID // those of the Lacking that have nothing of the key
 }
 
 // Custodies asks each validator's newest members.
@@ -248,6 +249,9 @@ func (p Pool) Custodies(ctx context.Context, validators []*poolstate.Validator) 
 				custody.Ready = append(custody.Ready, member)
 			} else {
 				custody.Lacking = append(custody.Lacking, member)
+			}
+			if !slices.Contains(holders, member) {
+				custody.Bare = append(custody.Bare, member)
 			}
 		}
 		custodies[c.PublicKey] = custody

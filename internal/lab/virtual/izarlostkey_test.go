@@ -1,0 +1,39 @@
+package virtual_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+)
+
+func TestALostIzarKeyHoldsUpNoMove(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*virtual.Network){
+		"every table": func(n *virtual.Network) {
+			must(0, os.Remove(must(filepath.Glob(filepath.Join(n.Pool.Dir, izarkey.Dir, "*.table")))[0]))
+			for _, o := range n.Operators(1, 2, 3, 4) {
+				must(0, os.Remove(tablesOf(o)[0]))
+			}
+		},
+		"two that stay":          func(n *virtual.Network) { loseIzarKeys(n, 1, 2) },
+		"the leaver and another": func(n *virtual.Network) { loseIzarKeys(n, 3, 4) },
+		"all but one":            func(n *virtual.Network) { loseIzarKeys(n, 2, 3, 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const scenario = "{operators: 5, validators: 1, slots: 72, slots_per_epoch: 4, gloas_epoch: 0, heze_epoch: 0, proposal_share: 0}"
+			virtual.Run(t, virtual.Options{Scenario: scenario, Committee: firstFour, Allow: mayMissDuties}, func(n *virtual.Network) {
+				n.RunTo(1)
+				n.Pool.Do(makeIzarKeys(32, time.Minute, n.Pool.Keys()...))
+				lose(n)
+				runEpochs(n, 2)
+				n.Pool.Do(replaceFourWithFive)
+				n.Pool.Do(refreshAll)
+			})
+		})
+	}
+}
