@@ -28,7 +28,7 @@ Settings that only flags or variables give are not in it.
 After each change of its shares, the operator's status asks for a backup until this command has run.
 FILE is replaced only if it is an earlier backup of this operator: one with a share that keys.vault lacks is kept.
 So is one with an erased share, unless the operator runs, its validators can sign, no peer lacks shares,
-and it is linked to enough of those that have the new ones.
+and it is linked to enough of those that have the new ones. The command then fails, and writes FILE.new instead.
 "splitkey restore" makes an operator's folder from FILE.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {

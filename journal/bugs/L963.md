@@ -10,6 +10,6 @@
 
 **Fix.** A file with an erased share is kept by default. Only a running operator's word that its committees are well lets the command replace it.
 
-**Cost.** After a resharing, a stopped operator's backup needs another name.
+**Cost.** After a resharing, a stopped operator's backup fails, and goes to `FILE.new`.
 
 **Test.** `TestAStoppedOperatorKeepsTheBackupThatItsPeersNeed`.

@@ -45,6 +45,7 @@ func TestABackupWithErasedSharesIsReplacedOnlyBesideEnoughHolders(t *testing.T) 
 		if n.RunTo(36); backUp() == nil {
 			n.T.Error("it was replaced while two members are down")
 		}
+		must(os.Stat(filepath.Join(o.Dir, "backup.new")))
 		startAll(n, 3)
 		n.RunTo(42)
 		must(0, backUp())

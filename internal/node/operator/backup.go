@@ -45,6 +45,21 @@ func BackUp(dir, path string, password vault.Password) (Backup, error) {
 // BackUpBeside is BackUp with a running operator's word on which peers have their shares, by local id.
 // It also replaces a file with erased shares, if 2f+1 members have the newest of each such key.
 func BackUpBeside(dir, path string, password vault.Password, hasShares func(cluster.OperatorID) bool) (Backup, error) {
+	backup, err := backUpTo(dir, path, password, hasShares)
+	// The newest shares need their backup most of all while the older ones may be needed.
+	for next, failure := path, err; errors.Is(failure, errMayBeNeeded); {
+		next += ".new"
+		if _, failure = backUpTo(dir, next, password, hasShares); failure == nil {
+			return backup, fmt.Errorf("%s was left as it is: %w. THE NEW BACKUP IS %s, so move that off this machine too", path, errMayBeNeeded, next)
+		}
+	}
+	return backup, err
+}
+
+var errMayBeNeeded = errors.New("it has erased shares, which may yet be needed. " +
+	"Keep it until the running operator, or `splitkey pool status`, shows that enough members have the new ones")
+
+func backUpTo(dir, path string, password vault.Password, hasShares func(cluster.OperatorID) bool) (Backup, error) {
 	original := filepath.Join(dir, sharedb.File)
 	before, _ := os.ReadFile(original) // OpenShareDB explains a failure
 	db, err := OpenShareDB(dir, password)
@@ -191,8 +206,7 @@ func checkOutdated(other, present *sharedb.Contents, logs map[manifest.Digest]sh
 			"Keep it, and restore it if this operator is back from an old disk", sharedb.File)
 	}
 	if present.MayNeedErased(other, hasShares) {
-		return errors.New("it has erased shares, which may yet be needed. " +
-			"Keep it until the running operator, or `splitkey pool status`, shows that enough members have the new ones")
+		return errMayBeNeeded
 	}
 	return nil
 }

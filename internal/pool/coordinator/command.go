@@ -46,6 +46,7 @@ type command struct {
 	enacted  []mandate.Mandate // the last that it has tried to send
 
 	seating seatNotes
+	request requestTries
 
 	shortImports []tbls.PublicKey // past their checks, with a member that has lost its share
 

@@ -54,9 +54,10 @@ func (c *command) keepOrders() {
 // mayFund reports whether the guardian has ordered a generated key, or else this folder has. A request has only its own
 // keys, and no other command has those, so that no deposit is handed out in two ways. A named batch has only its own too.
 func (c *command) mayFund(v *validator) bool {
-	if !c.isInScope(v) {
-		return false
-	}
+	return c.isInScope(v) && !c.isOutranked(v) && c.isOrderedHere(v)
+}
+
+func (c *command) isOrderedHere(v *validator) bool {
 	if !v.ByDelegate() {
 		return c.options.request == ""
 	}
@@ -177,13 +178,6 @@ func (r Request) text() string {
 		r.Name, r.Count, r.Size, r.Compounding, r.Gwei, r.Withdrawal[:], codec.Marshal(r.OwnPolicy), r.Customer)
 }
 
-func (r Request) validatorIDs(pool manifest.Digest) (ids []manifest.Digest) {
-	for i := range r.Count {
-		ids = append(ids, sha256.Sum256(fmt.Appendf(nil, "splitkey request\x00%x %d %s", pool[:], i, r.Name)))
-	}
-	return ids
-}
-
 // ErrOrderedElsewhere says that the log has a request's validators, and the folder's store does not know the request.
 var ErrOrderedElsewhere = errors.New("the log has this request's validators, but this folder has not ordered them " +
 	"on these terms, or has lost its store. Their deposits may have been handed out before, so none is written")
@@ -198,18 +192,22 @@ func (p *Pool) CreateOnce(ctx context.Context, r Request) ([]deposit.Data, *repo
 		err = cmp.Or(c.findFunded(), p.checkTakesDeposits(ctx), c.openLedger())
 	}
 	if err == nil {
+		c.noteTries(r)
 		err = c.order(func() ([]mandate.Order, error) { return c.planRequest(r) })
+	}
+	if err == nil {
+		err = c.orderStrandedAnew(r)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	ids, runner := r.validatorIDs(p.State().Pool), c.newRunner()
-	outcome, err := c.finish(runner, c.create(runner, filter(c.current(ids), (*validator).HasSeats)))
+	runner := c.newRunner()
+	outcome, err := c.finish(runner, c.create(runner, filter(c.leadingTries(), (*validator).HasSeats)))
 	outcome.FailWithoutDeposit()
 	if err = cmp.Or(err, outcome.Err()); err != nil {
 		return nil, outcome, err
 	}
-	messages := firstDeposits(filter(c.current(ids), func(v *validator) bool { return v.Newest() != nil && !v.GivenUp && c.mayFund(v) }))
+	messages := firstDeposits(filter(c.leadingTries(), func(v *validator) bool { return v.Newest() != nil && !v.GivenUp && c.mayFund(v) }))
 	if len(messages) < r.Count {
 		return nil, outcome, fmt.Errorf("%d of the validators were withdrawn or given up", r.Count-len(messages))
 	}
@@ -219,11 +217,21 @@ func (p *Pool) CreateOnce(ctx context.Context, r Request) ([]deposit.Data, *repo
 
 // planRequest returns the order for those of a request's validators that the log lacks.
 func (c *command) planRequest(r Request) ([]mandate.Order, error) {
-	ids := r.validatorIDs(c.State().Pool)
-	if logged := c.current(ids); len(filter(logged, c.mayFund)) < len(logged) {
-		return nil, ErrOrderedElsewhere
+	var ids []manifest.Digest
+	for _, tries := range c.request.places {
+		logged := c.current(tries)
+		if len(filter(logged, c.isOrderedHere)) < len(logged) {
+			return nil, ErrOrderedElsewhere
+		}
+		if len(logged) == 0 {
+			ids = append(ids, tries[0])
+		}
 	}
-	if ids = filter(ids, func(id manifest.Digest) bool { return c.State().Validator(id) == nil }); len(ids) == 0 {
+	return c.planRequested(r, ids)
+}
+
+func (c *command) planRequested(r Request, ids []manifest.Digest) ([]mandate.Order, error) {
+	if len(ids) == 0 {
 		return nil, nil
 	}
 	if err := c.checkNoDiscardSince(r.PausedAt); err != nil {

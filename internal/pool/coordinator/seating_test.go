@@ -9,7 +9,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -151,7 +150,6 @@ func TestARepeatedCreateExchangesAMemberThatHasDied(t *testing.T) {
 }
 
 func TestARepeatedJobExchangesAMemberThatHasDied(t *testing.T) {
-	known.Bug(t, "P911", "1 of 1 validators are not done")
 	inWorld(t, 5, func(w *world) {
 		w.delegate(delegation(5, 0))
 		w.beforeDealing(func(ctx context.Context) {
