@@ -17,6 +17,6 @@ The argument does not cover a move to a later slot. But a new draw moves about h
 
 **The same cause fails `scenarios/bench/flood-and-old-disk.yaml`** in its worker form (case K3). In virtual time, 6 of 6 seeds failed, and none without its last bait. The flood plays no part.
 The nodes name an old source as an epoch begins, and the epoch before had no quorum. So no signature rules that source out, the members plan for it, and the true one then rises in mid-epoch.
-Tried: a fallen source waits for the validator's slot, even if it is the one last signed. The scenario then passed on the one seed that we ran. But that is the planted bug `returned-source-waits`, which loses duties on a chain without finality.
+Tried: a fallen source waits for the validator's slot, even if it is the one last signed. The scenario then passed on the one seed that we ran. But [that rule was undone before](../decisions/epoch-plan.md#smaller-choices): where the earlier plan was the wrong one, restarts during the wait find no plan. So it was left out, though that entry's seed no longer shows the loss.
 
 **Tests.** Marked as expected to fail: `TestAnOldSourceAsAnEpochBeginsCostsOnlyItsOwnSlots`, `TestTheBriefsShareOfDutiesLands/reshuffle-early` (`internal/lab/virtual`), `TestASourceThatRisesInMidEpochCostsFewAttestations` (`internal/lab/virtual`).

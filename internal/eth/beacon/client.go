@@ -37,6 +37,8 @@ type Client struct {
 
 	heldIzarKey atomic.Pointer[func(tbls.PublicKey) *xmss.PublicKey] // from UseHeldIzarKeys
 
+	statuses atomic.Pointer[map[duty.ValidatorIndex]ValidatorStatus] // the unusual ones, as of Follow's last review
+
 	omissions       omissions
 	payloadDeadline atomic.Pointer[payloadDeadline] // of the last slot that was asked about
 

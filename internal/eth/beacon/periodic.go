@@ -223,6 +223,7 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 		}
 	}
 	r.statuses = statuses
+	r.client.statuses.Store(&statuses)
 	for status, indices := range changed {
 		slices.Sort(indices)
 		if strings.HasSuffix(string(status), "_slashed") {
@@ -233,6 +234,16 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// HasExited reports whether a followed validator had left the active set, as of the last review.
+func (c *Client) HasExited(index duty.ValidatorIndex) bool {
+	statuses := c.statuses.Load()
+	if statuses == nil {
+		return false
+	}
+	status := (*statuses)[index]
+	return status.Leaving() && !status.Active()
 }
 
 func (f *follower) notice(ctx context.Context, level slog.Level, format string, args ...any) {

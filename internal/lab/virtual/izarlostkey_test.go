@@ -37,3 +37,21 @@ func TestALostIzarKeyHoldsUpNoMove(t *testing.T) {
 		})
 	}
 }
+
+// The key was never registered, so the fork exits its validator.
+func TestTheLostIzarKeyOfAnExitedValidatorTroublesNobody(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, beforeIzar(8, 72), func(n *virtual.Network) {
+		n.RunTo(1)
+		n.Pool.Do(makeIzarKeys(32, time.Minute, n.Pool.Keys()...))
+		for _, o := range n.Operators() {
+			must(0, os.Remove(tablesOf(o)[0]))
+		}
+		n.RunTo(31)
+		expectIzarConcern(n, 1, "izar_key_lacking")
+		n.RunTo(68)
+		if troubles := n.Operator(1).Status().IzarKeys; len(troubles) > 0 {
+			n.T.Errorf("after the exit, the status has %+v", troubles)
+		}
+	})
+}
