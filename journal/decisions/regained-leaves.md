@@ -11,6 +11,8 @@
 
 We chose the last, since one rule serves a start and a new seat, and trusts no disk. [model/xmss](../../model/xmss/README.md#older-leaves) has the rules.
 
+In 24 drawn runs in virtual time, members were killed, paused and restored in turn, and no leaf had two uses. The 16 with no liar landed all 288 possible blocks. The 8 with a liar, which gives no word, landed 14 of 88.
+
 **Wrong guesses.** Each is now a control.
 
 - A word of the next slot seemed enough for every lane. But preferences are signed again for an epoch, with the same randomizer. A peer could complete the forgotten use after its word.

@@ -99,15 +99,15 @@
 // # Under Izar
 //
 // For proposals, a member is recovering after each kill, pause or faulty clock, short or not, until its key's next period
-// has begun. So is a whole committee after a move. `izar` in the report has the duties under the fork, and the possible
-// proposals.
+// has begun. So is a move's newcomer. With an intact disk and no other fault nearby, an absence excuses only an epoch and
+// three slots. `izar` in the report has the duties under the fork, and the possible proposals.
 //
 // A leanXMSS partial cannot be verified alone, so the audit takes each honest member's as valid. It adds three rules:
 //
 //   - Reused leaf: two uses of a leaf have each reached the chain, or have partials from two members besides one liar. In
 //     a committee with no liar, any member is tried as that one.
 //   - Wrong leaf: an honest member signs at another duty's leaf, before the leaf's period, or at a lane's leaf from
-//     before its last start.
+//     before its last start that it cannot have regained.
 //   - Exited stake: the fork exits a validator that still has a balance.
 //
 // # Committees that change

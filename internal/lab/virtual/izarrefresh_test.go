@@ -74,3 +74,17 @@ func TestARestartBesideADeadMemberUnderIzarLosesNoBlock(t *testing.T) {
 		n.ExpectAllLanded(4, 15)
 	})
 }
+
+func TestARestartUnderIzarIsWarnedOfForAnEpoch(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, izarSeats("slots: 8, proposal_share: 0"), func(n *virtual.Network) {
+		n.RunTo(1.5)
+		n.Operator(1).Restart(time.Second)
+		n.RunTo(5.5)
+		expectIzarConcern(n, 1, "izar_leaves_awaited")
+		n.RunTo(6.5)
+		if concern, shown := concernOf(n.Operator(1), "izar_leaves_awaited"); shown {
+			n.T.Errorf("an epoch after its start, it still has %+v", concern)
+		}
+	})
+}

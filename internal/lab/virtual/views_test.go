@@ -62,7 +62,8 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"upgrade_due":    "it takes a build of the next release",
 	"index_unknown":  "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
 
-	"izar_misregistered": "it takes a registration; TestThePoolAndEachMemberSeeARegistrationWithAnotherVRFRoot has it",
+	"izar_misregistered":  "it takes a registration; TestThePoolAndEachMemberSeeARegistrationWithAnotherVRFRoot has it",
+	"izar_leaves_awaited": "it needs a network under Izar: see TestARestartUnderIzarIsWarnedOfForAnEpoch",
 }
 
 func event(text string) string { return "events: [{" + text + "}]" }
