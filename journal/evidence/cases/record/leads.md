@@ -1,35 +1,33 @@
 # Leads
 
-## Seen once, with no script
-- Auto-replace logged no replacement within 35 s of a member's death, with `--after 5s`, in the set-up of one run of `second-death-skips-the-pause`. Four pools shared three cores, and the logs were not kept. In 13 more tries the new generation showed within 20 s. Not explained.
-- After a pause of 5 s, the misses of several slots share one log line, which names only the last slot (`Driver.settle`; seed 32).
-- An API job whose DKG catches a cheat says to "run the command again with the guardian". Its repeats fail alike, although other operators fit (seed 34).
-- `pool resume --guardian` after a failed `pool move --to` says "Finished 1 validator", with the old members in one run and an unnamed one in another. It is the cause of `keylife/refresh-changes-the-members`.
-- `pool plan --size 5` and `pool policy --block-delay 1501ms` exit 1, and not 64. See `clients/refused-flags-exit-one`.
+[verdicts.md](verdicts.md) has every run, and each change to the checker.
+
+## Seen, with no script
+- **The new refusal of `splitkey backup` can cost a key** (seed 43). After a refresh, one member goes back to an old disk. Its peers' backups to their usual files then fail, since those have erased shares and "a peer lacks shares". So the newest shares stay unsaved just when there is none to spare. A second member was then restored from its usual file, and the key was left with two of four shares: it signed no more, and `pool refresh` failed. The command exits 1 and says to name another file, which the driver ignored, as a timer would. So no promise is broken. It could write the new backup beside the old one by itself. The refusal came 7 times in 3 runs.
+- When a key that has lost two of four shares is imported again, the page moves generation 0's `from_epoch` from 1149 to 1411, although it has voted since 1150 (seed 31). It lasts until the new generation shows.
+- A member that is restored during an API job's creation fails the job until the guardian runs `pool refresh`, as its message says (seed 31, job-1). The refresh came after the last repeat.
+- On overloaded cores, the page calls healthy operators `no_beacon_node`, and 1 s slots lose up to 5.5% of the eligible blocks.
+- `pool plan --size 7` among seven operators says "add operators or capacity" when a caught cheat is what it passes over (seed 41).
+- `splitkey verify` takes a `cluster.json` with an unknown optional field whose CBOR is not the shortest (`"150": "0x1801"`).
+- `devnet audit` exits 0 if one of several copies of an attestation has another validator's signature.
+- `scenarios/izar-short.yaml` failed its audit in its one run, on overloaded cores and a slow disk. See verdicts.md.
+- The scripts `record/offline-top-up-is-called-a-repeat` and `record/known-M185-restart-while-move-is-overdue` fail in their set-up. The first expects `pool apply` to write no top-up, which it now does.
 
 ## Only read
-- `pool izar plan` and `pool request consolidate` may choose a thief's self-funded validator as the target: `Pool.staking` does not ask who ordered a key.
-- A thief whose copy shares the pool's PostgreSQL store should leave notes there that pass `mayFund`.
-- `pool apply` of a new hot key ends with `ResumeOrdered`, and so should confirm a ripe mandate and deal open moves, which `pool hot-key` does not.
-- `pool apply` of a mandate that waits for the delay does not say that it waits.
-- Any change by `pool rule` forgets the last leaver, and so ends the pause.
-- `pool settings list` shows a scheduled fee recipient with no epoch, as if it held.
-- A shorter delay that waits outlasts a later, longer one, and then undoes it.
-- `pool request exit --all` passes over validators whose deposits are still in the queue.
-- Once a key is stopped or freed, the status forgets a silent former member that never confirmed its erasure (`Key.Departed`).
+- A pool that began with a customer's account as its fee recipient should pay that customer twice, as in `undone-policy-pays-a-customer-twice`.
+- `findTrouble` also counts "unlinked" apart from "absent" and "lying", so a liar that cuts one link may look healthy too.
+- A plain stop should drop an unmended vault just as a restart does.
 
 ## Tried, and held
-- Beside a member that lied in duties and DKGs, and at times ran twice: nothing slashable, late or invalid, and no honest member called a liar.
-- A repeated `pool create` gives a proved cheat's open seats to others.
-- Drafts for imports, moves, resizes, exits, top-ups and policies: an unsigned or stale one is refused, and a second `pool apply` pays nothing.
-- `create`, `import`, `replace` and `refresh` through another wallet.
-- A signed revocation outlasts later mandates, and a renewal of the same delegation.
-- Two pools on three shared operators, with two others of one id and name.
-- The upgrade from v0.2.0 lost no vote of four validators.
-- A crossing to Izar with a killed command and a killed member, then four kinds of lie, a replacement and a lost table.
+- A pool's first node that lags, sticks, drops or delays transactions, says "already known", loses an exit's answer or gives 404, beside a healthy fallback: no void record, no gap, and no command that failed for it.
+- Hung workers, a paused keeper, a removed `run/`, and folders rebuilt from a live `tar`.
+- The payouts' `own_recipient_gwei` equals what the chain sent, in every driver run.
+- A repeated import keeps the key's earlier epochs in the accounts, also after two members have lost their shares.
+- Beside a dead member, `pool status` exits 1 if a third has slow fsyncs, or withholds its partials and nobody has seen it lie.
 
 ## No time for
-- The promises that verdicts.md lists as not checked.
-- These faults behind known bugs: reorgs, a lagging back end, pruned nodes, a chain that does not justify, slow links, and a restored pool folder.
-- Two liars in a committee of seven, a flood, a guardian of several keys, and a change of guardian under load.
-- Random faults under Gloas or Izar, or during a migration. The tours are fixed sequences.
+- Reorgs, pruned nodes, slow links and a restored pool folder inside the driver's random runs.
+- Random faults under Gloas or Izar, during a migration, or beside operators on v0.3.0.
+- Two liars in a committee of seven, and a guardian of several keys.
+- The known issues in the last column of verdicts.md, and most scripts of the fixed bugs.
+- Runs with 1 s slots on quiet cores.

@@ -6,12 +6,22 @@ proxy.py CHAIN_PORT LOG NAME=PORT...   Each line of standard input, {"who": NAME
   stale_once  one answer has an old Date      skew        every Date is 4 s ahead
   syncing, optimistic   the node says so of itself
   stuck:VOTE  the node claims to be in sync, and has no block after the head of that attestation data
+  source:JSON each vote names that source, as on a chain that justifies no more
   no_logs     eth_getLogs finds nothing
   all_live    the liveness route calls every validator live
   final:0xN   that execution block stays the finalised one; "who" may be "all"
   empty:N     the node shows no new head in each Nth slot
+  known_tx    a transaction reaches the chain, and the answer is "already known"
+  slow_tx     a transaction is taken, and reaches the chain 5 s later
+  drop_tx     a transaction is taken, and never reaches the chain
+  lagging     every other JSON-RPC request goes to a back end that is three blocks behind
+  head:N      the execution node stands still at block N
+  state:N     eth_call runs at block N, whatever was asked for
+  not_found   each route on rewards, blocks or headers gets 404
+  lose_exit   an exit reaches the chain, and its answer is lost
 """
-import asyncio, email.utils, hashlib, json, re, sys, time
+import asyncio, email.utils, hashlib, json, random, re, sys, time
+from wallet import keccak
 
 chain, log = int(sys.argv[1]), open(sys.argv[2], "a", buffering=1)
 modes, links = {}, {}
@@ -45,6 +55,46 @@ def stuck(data, vote):
     return re.sub(rb"(?<=event: )\w+", lambda m: b"x" * len(m[0]), data)
 
 
+async def rpc(call):
+    reader, writer = await asyncio.open_connection("127.0.0.1", chain)
+    body = json.dumps(dict(jsonrpc="2.0", id=1) | call).encode()
+    writer.write(b"POST / HTTP/1.0\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+    answer = await reader.read()
+    writer.close()
+    return json.loads(answer.split(b"\r\n\r\n", 1)[1])
+
+
+async def number(tag): return int((await rpc(dict(method="eth_getBlockByNumber", params=[tag, False])))["result"]["number"], 16)
+
+
+async def behind(call, head):
+    """The answer of an honest node whose last block is head, and which has heard of no later transaction."""
+    tags = dict(latest=hex(head), pending=hex(head), finalized=hex(min(head, await number("finalized"))))
+    answer = await rpc(call | dict(params=[tags.get(p, p) if isinstance(p, str) else p for p in call.get("params") or []]))
+    result = answer.get("result")
+    if isinstance(result, dict) and int(result.get("number") or result.get("blockNumber") or "0x0", 16) > head:
+        answer["result"] = None
+    return answer | dict(result=hex(head)) if call["method"] == "eth_blockNumber" else answer
+
+
+async def faulty_rpc(mode, call):
+    """The answer under one of the execution node's faults, or None if that fault leaves the call alone."""
+    if call["method"] == "eth_sendRawTransaction":
+        if mode == "known_tx":
+            await rpc(call)
+            return dict(error=dict(code=-32000, message="already known"))
+        if mode == "slow_tx":
+            asyncio.get_running_loop().call_later(5, lambda: asyncio.ensure_future(rpc(call)))
+        if mode in ("slow_tx", "drop_tx"):
+            return dict(result="0x" + keccak(bytes.fromhex(call["params"][0][2:])).hex())
+    elif mode == "lagging" and random.random() < 0.5:
+        return await behind(call, await number("latest") - 3)
+    elif mode.startswith("head:"):
+        return await behind(call, int(mode[5:]))
+    elif mode.startswith("state:") and call["method"] == "eth_call":
+        return await rpc(call | dict(params=[call["params"][0], hex(int(mode[6:]))]))
+
+
 async def answers(who, reader, writer):
     try:
         while data := await reader.read(1 << 18):
@@ -58,6 +108,8 @@ async def answers(who, reader, writer):
                 data = data.replace(b'"is_%s":false' % mode.encode(), b'"is_%s":true ' % mode.encode())
             if str(mode).startswith("stuck:"):
                 data = stuck(data, json.loads(mode[6:]))
+            if str(mode).startswith("source:"):
+                data = re.sub(rb'(?<="source":){[^}]*}', mode[7:].encode(), data)
             if mode == "all_live":
                 data = data.replace(b'"is_live":false', b'"is_live":true ')
             if str(mode).startswith("empty:"):
@@ -100,10 +152,18 @@ async def serve(who, reader, writer):
                 continue
             if (final := str(modes.get("all") or modes.get(who))).startswith("final:") and b'"jsonrpc"' in body:
                 raw = raw.replace(b'"finalized"', f'"{final[6:]}"'.ljust(11).encode())
+            if modes.get(who) and body.startswith(b"{") and b'"jsonrpc"' in body and (answer := await faulty_rpc(modes[who], call := json.loads(body))):
+                text = json.dumps(answer | dict(jsonrpc="2.0", id=call["id"])).encode()
+                writer.write(b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s" % (len(text), text))
+                continue
+            if modes.get(who) == "not_found" and re.match(rb"\w+ \S*/(rewards|blocks|blinded_blocks|headers)/", head):
+                text = b'{"code":404,"message":"not found"}'
+                writer.write(b"HTTP/1.1 404 Not Found\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s" % (len(text), text))
+                continue
             if not up:
                 back, up = await asyncio.open_connection("127.0.0.1", chain)
                 task = asyncio.create_task(answers(who, back, writer))
-            if modes.get(who) == "lose_tx" and b"eth_sendRawTransaction" in body:
+            if modes.get(who) == "lose_tx" and b"eth_sendRawTransaction" in body or modes.get(who) == "lose_exit" and b"voluntary_exits" in head and body:
                 task.cancel()
                 up.write(head + raw)
                 await asyncio.sleep(0.3)

@@ -7,6 +7,9 @@ From the project's root, with the programs in `$SPLITKEY_BIN` (default `bin`):
 - `check.py --spoil runs/1` spoils the record in 21 ways, and fails unless the right rule notices each. That takes a record of `wide.py` with cases for each rule.
 - `wide.py` takes the same flags, `--orders REGEX` and `--liar`. It gives some orders through an offline guardian or another wallet, and adds the pool's terms, the operators' own commands and their status.
 - `tours.py NAME runs/NAME` makes one fixed run, and prints its verdicts: `two_pools`, `thresholds` (needs `strace`), `izar` or `upgrade` (needs `$SPLITKEY_OLD_BIN`). It draws free ports of the loopback.
+- `deep.py` takes `wide.py`'s flags and `--pool-fallback`. It adds faults behind known bugs: lagging and stuck execution nodes; lost, slow and "already known" transactions; hung workers and keepers; and cut vaults.
+- `more.py NAME runs/NAME` has more tours: `wire`, `thief`, `vouch`, `stuck_node` and `guide`. `$SPLITKEY_PORTS`, such as `10000-32000`, bounds the ports.
+- `lab.py SCENARIO runs/NAME` runs a scenario of `devnet run`, and tries its audit on a spoilt record.
 - `build-liar FOLDER` builds the one faulty member: the operator inside the lab's adversary and cheat. Name that folder in `$SPLITKEY_LIAR_BIN`. All other processes are the unchanged programs.
 
 A run's folder has `record.jsonl` (each command, request, answer and fault), `submitted.jsonl` (all that was sent to the chain, as the proxy saw it), `chain/` and the logs.

@@ -48,7 +48,8 @@ class Record:
         self.generations = defaultdict(dict)
         for _, view in self.views:
             for k, v in view.items():
-                if v["signing"] != "new" and v["from_epoch"]:
+                has_signed = v["generation"] == 0 and self.votes.get(k) and self.votes[k][0][0] < v["from_epoch"]  # see first_epochs_are_true
+                if v["signing"] != "new" and v["from_epoch"] and not (has_signed and self.generations[k]):
                     self.generations[k][v["generation"]] = v["from_epoch"], members(v)
         return self
 
@@ -431,7 +432,10 @@ def accounts_equal_the_books(r):
         yield totals.setdefault(span, total) == total and total["total_gwei"] == total["consensus_gwei"] + total["execution_gwei"] and \
             all(sum(int(row["figures"][k]) for row in d["rows"]) == v for k, v in total.items()), f"the sums of `{said(c)}` differ"
         if "payouts" in d:
-            yield sum(int(row["payout_gwei"]) for row in d["payouts"]["rows"]) == total["total_gwei"], f"the payouts of {span} are not the total"
+            paid, own = (sum(int(row.get(column, 0)) for row in d["payouts"]["rows"]) for column in ("payout_gwei", "own_recipient_gwei"))
+            pools = {"0x" + "22" * 20} | {flag(x, "--fee-recipient") for x in r.pool("policy") if not keys_of(x)}
+            sent = sum(int(p["wei"]) // 10 ** 9 for p in books[span]["proposals"] if p["fee_recipient"].lower() not in pools)
+            yield own == sent and paid == total["total_gwei"] - sent, f"the payouts of {span} are {paid} and {own}; the total is {total['total_gwei']}, of which the chain sent customers {sent}"
         for index, book in enumerate(books[span]["validators"]) if d["by"] == "validator" and span in books else ():
             key = r.key[index]
             add = lambda column: sum(int(row["figures"][column]) for row in d["rows"] if row["pubkey"] == key)
@@ -629,6 +633,34 @@ def can_stop_is_true(r):
             committee = r.committee(key, epoch) or set()
             if c["who"] in committee and len(committee & down.keys()) == (len(committee) - 1) // 3 and committee == r.committee(key, epoch - 3) and any(v[0] == epoch + 1 for v in votes):
                 yield "without us" in words or "just started" in words or "need us" in words, f"{c['who']} may stop beside {down}, though {key} needs it, {r.at(c)}: {c['doc']}"
+
+
+@rule("P124 P58")
+def first_epochs_are_true(r):
+    for key, epoch in {(k, v["from_epoch"]) for _, view in r.views for k, v in view.items() if v["generation"] == 0 and r.votes.get(k)}:
+        yield epoch <= r.votes[key][0][0], f"the first generation of {key} is said to sign from epoch {epoch}, and voted in {r.votes[key][0][0]}"
+
+
+# The rules from here on need a record of deep.py.
+
+@rule("P45")
+def operators_fit_their_memory(r):
+    for m in r.of["memory"]:
+        yield m["kib"] <= 512 << 10, f"{m['who']} has used {m['kib'] >> 10} MiB"
+
+
+@rule("P65 P66")
+def a_saved_list_has_its_exits(r):
+    for s in r.of["saved exits"]:
+        yield sorted(r.key[int(e["message"]["validator_index"])] for e in s["doc"]) == sorted(s["keys"]), f"the saved exits are not those of {s['keys']}"
+
+
+@rule("P83 P107 P123 P130")
+def a_fallback_covers_the_pools_node(r):
+    for c in r.pool() if r.options.get("pool_fallback") else ():
+        if r.faulty(c["began"], c["t"]) & {"pool", "server"} == {"pool"} and not c["meddled"]:
+            message = c["doc"]["error"]["message"] if c["error"] else ""
+            yield c["error"] not in ("behind", "gaps") and " node" not in message, tell(r, c)
 
 
 def first(rows, test): return next(row for row in rows if test(row))

@@ -23,7 +23,7 @@ class Drive:
         for name in NAMES[:o.operators] + ["pool"]:
             os.makedirs(w.path(name))
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m,mode=700", name, w.path(name)], check=True)
-        w.found(o.operators, *(("--store", w.start_postgres()) if o.postgres else ()),
+        w.found(o.operators, *(("--store", w.start_postgres()) if o.postgres else ()), *("--beacon", w.node("fallback")) * o.pool_fallback,
                 operator_flags=lambda name: ("--beacon", w.node("fallback")) * o.fallback)
         self.sent = set(w.create(o.validators, "--batch", "first", "--customer", "acme"))
         self.folders = ["pool", "pool2"][:1 + o.postgres]
@@ -214,7 +214,7 @@ class Drive:
     def call(self, rng):
         waiting = [key for key, job in self.jobs.items() if not job.get("done") and job["tries"] < 4]
         if rng.random() < self.o.jobs and len(waiting) < 2:
-            if rng.random() < 0.6:
+            if rng.random() < 0.6 or not self.some_keys(random, 1):
                 path, body = "/v1/validators", dict(count=rng.randint(1, 3), size=rng.choice([4, 4, 7]), customer=rng.choice(CUSTOMERS))
                 body |= rng.choice([{}, dict(graffiti=f"j{len(self.jobs)}"), dict(compounding=True, amount_gwei=40 * 10 ** 9)])
             else:
@@ -420,7 +420,7 @@ def main(Drive):
     parser = argparse.ArgumentParser(description=__doc__)
     for flag, default in dict(seed=1, minutes=8.0, operators=12, validators=24, slot=2, slots_per_epoch=2, faults=2, skip="", only="", orders="", jobs=0.035, out="runs/record").items():
         parser.add_argument("--" + flag.replace("_", "-"), type=type(default), default=default)
-    for flag in "postgres", "mend", "all-duties", "rival", "dead", "fallback", "liar":
+    for flag in "postgres", "mend", "all-duties", "rival", "dead", "fallback", "pool-fallback", "liar":
         parser.add_argument("--" + flag, action="store_true")
     options = parser.parse_args()
     if os.getpid() != 1:  # start again with our own network, mounts and process ids: all that we start ends with us
