@@ -61,6 +61,7 @@ So the forecast breaks a promise that holds today, and still leaves six of this 
 
 **Lead.** Seal some two seconds into the last slot, and hold only a process whose start may lie after that moment. most-clocks-wrong starts as the slot begins, and should then pass. That needs a rule of the clock for a moment within a slot, in `clock.pml` first.
 It would forgive only absences that begin in an epoch's last ten seconds and end in the next eleven. The searches above would have to be finished, and the scenarios run with real processes.
+Neither this lead nor a TPM that is written in every epoch has been tried. The second would help none of the marked cases, which have no TPM.
 
 **Cost.** None so far.
 

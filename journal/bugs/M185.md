@@ -1,6 +1,6 @@
 # M185: a committee that restarted while its switch was overdue signed nothing until the handover
 
-**Status.** Fixed for a switch that is not justified, and for every proven start. An unproven start beside a justified switch is [M942](M942.md).
+**Status.** Fixed for a switch that is not justified, and for a start that keeps its pass. An unproven start beside a justified switch is [M942](M942.md).
 
 **Found by** [the eleventh check](../evidence/eleventh-check.md), which lost 18 eligible votes.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A restored member cannot tell from the log whether it has handed over.
 
-**Fix.** A handover needs finality, and a checkpoint is justified an epoch before it is final. So a switch does not count if the member and 2f others each find, as of the start epoch, that no justified checkpoint has it. A [proven start](../decisions/kept-pass.md) keeps its pass in any case.
+**Fix.** A handover needs finality, and a checkpoint is justified an epoch before it is final. So a switch does not count if the member and 2f others each find, as of the start epoch, that no justified checkpoint has it. A [proven start](../decisions/kept-pass.md) keeps a pass from before the switch was due in any case.
 
 | Simpler rule | Why it slashes | Control in `model/chainlog` |
 |---|---|---|

@@ -1,6 +1,6 @@
 # M547: a key that became active during the upgrade signed nothing until the migration
 
-**Status.** Fixed.
+**Status.** Fixed, but for members with no active key at all: [M1040](M1040.md).
 
 Case: queued-key-waits-for-migration
 

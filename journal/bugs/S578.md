@@ -1,15 +1,26 @@
-# S578: the keeper proves a start after a short-lived copy that no peer remembers
+# S578: the keeper proves a start after a short-lived copy that its linked peers have not met
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Narrowed twice more, and open. It is listed under the [known issues](../../docs/limits.md#known-issues).
 
-**Found by.** The developer who fixed S577.
+**Found by.** The developer who fixed [S577](S577.md).
 
-**How it showed.** A worker is away for under a minute, and is not killed while it hangs. A copy runs into a new epoch. Every peer that saw the copy then restarts, is out of reach or runs v0.3.0. The worker's start is proven. Only that proof was run; the double vote follows as in [S560](S560.md).
+**How it shows.** A worker is away for under a minute, and is not killed while it hangs. A copy runs into a new epoch. No peer shows that copy, and the worker's start is proven. Only that proof was run; the double vote follows as in [S560](S560.md).
 
-**Cause.** The worker sees just what it would see had no copy run. That start must be proven, or a worker's crash over an epoch's edge locks its committee out while the chain does not finalise.
+**Cause.** The worker sees just what it would see had no copy run.
 
-**Fix.** None is known that keeps that promise. [S560](S560.md), [S561](S561.md) and [S577](S577.md) have narrowed it. A lease would close it: no unproven start plans for a minute. That was not built, since each reboot in an epoch's last minute would then cost the next epoch too.
+**What is fixed.**
 
-**Cost.** None.
+- Peers that restart no longer forget the copy, since they keep the tokens on the disk.
+- Peers that link late are no longer too late. After an absence, a key gets no plan until 2f of its other members have answered the worker's token. A copy that shows then makes a new start, which is not proven.
 
-**Test.** `TestAKeeperProvesNoStartAfterACopyThatNoPeerRemembers` is marked as expected to fail.
+**What is left.** Each of the first 2f members to answer has never met the copy, has lost its tokens, runs v0.3.0 or lies. Either the worker or the copy must then hold back, and each looks like a case that is promised to sign:
+
+| Who holds back | It looks like | Result |
+|---|---|---|
+| Neither | | A double vote beside f liars: the control `outlivesWorker` in `model/keeper` |
+| The worker, until all members have answered | a crash beside a dead member | Not built. That crash would lock the committee out while the chain does not finalise |
+| The copy, by a lease: no unproven start plans an epoch that begins within 5/32 of an epoch, which is a minute on Ethereum | a reboot | Built and taken out. The fault scenario most-clocks-wrong fell from 213 to 130 of 213 duties, and `TestAPoolOfFourWithOneDeadRestartsFromCold` from 32 to 24 of 32 |
+
+**Cost.** The file `peers.tokens`, written at most once a second as peers link, and one more frame for each link. A worker that was away writes no plan while it is cut off.
+
+**Tests.** `TestAKeeperProvesNoStartAfterACopyThatNoPeerRemembers`, `TestAWorkerThatWasAwayPlansNothingUntilItHasHeardItsPeers`, `TestAfterAnAbsenceAProofWaitsFor2fMembers`, and the mutants `tokens-end-with-the-process` and `absent-worker-plans-unheard`. `TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet` is expected to fail.

@@ -12,6 +12,6 @@ Case: stopped-key-signs-after-restore
 
 **The fix.** It asks that for every message.
 
-**The cost.** A member with neither a plan nor a pass now misses its other duties too.
+**The cost.** A member with neither a plan nor a pass now misses its other duties too. Each such message takes a look into the store's table, which was not timed. `devnet interop --life` counts every kind of duty again, and was not run since.
 
 **Tests.** `TestARestoredMemberSignsNoSyncMessageBeforeItsStartCheck`, and the mutant `uncleared-member-signs-sync-messages`.

@@ -26,10 +26,12 @@ func (g *Guard) RevokePasses(through duty.Epoch) {
 
 // revokeHalted revokes the passes that halted generations have had. A later start may have a vault that lacks the halt.
 func (g *Guard) revokeHalted(halted map[cluster.GenerationID]bool) {
+	var last duty.Slot
 	for id := range halted {
-		if plan := g.store.find(id.PublicKey).plan; plan.written {
-			g.RevokePasses(g.chain.EpochOf(plan.Slot))
-		}
+		last = max(last, g.store.find(id.PublicKey).plan.Slot)
+	}
+	if last > 0 {
+		g.RevokePasses(g.chain.EpochOf(last))
 	}
 }
 

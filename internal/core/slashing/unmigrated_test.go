@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
@@ -91,5 +92,17 @@ func TestLaterPlansOfOtherKeysPassNoQueuedKeyOnADiskThatHasRested(t *testing.T) 
 				t.Fatal(err)
 			}
 		}
+	}
+}
+
+func TestAQueuedKeyPassesAtAMemberWithNoActiveKey(t *testing.T) {
+	known.Bug(t, "M1040", "the views do not pass the queued key")
+	store := openStore(t, memdisk.New())
+	guard := slashing.NewGuard(store, decimalChain)
+	queued := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: members, PublicKey: tbls.PublicKey{2}}
+	store.NoteNewShare(queued.PublicKey, 0)
+	guard.NoteStart(5)
+	if guard.SetView(tidewell, shared); !guard.Cleared(queued) {
+		t.Error("the views do not pass the queued key")
 	}
 }

@@ -62,7 +62,10 @@ func NewTokens(s *Stamps, identity ed25519.PrivateKey, now func() time.Time, sen
 	if s.link != nil {
 		s.link.Page.number.CompareAndSwap(0, rand.Uint64()|1)
 		s.link.Page.since.CompareAndSwap(0, now().UnixNano())
-		s.beginsAnew = func() { s.link.Page.since.Store(now().UnixNano()) }
+		s.beginsAnew = func() {
+			s.link.Page.since.Store(now().UnixNano())
+			s.link.Page.wasAway.Store(false)
+		}
 	}
 	s.tokens = &Tokens{
 		stamps: s, key: derive(identity, "token"), now: now, send: send,

@@ -1,0 +1,51 @@
+package keeper_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/node/keeper"
+)
+
+// We are operator 1. Operator 2 answers tokens, operator 3 runs v0.3.0, and operator 4 is dead.
+func TestAfterAnAbsenceAProofWaitsFor2fMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := booted(t, nil)
+		var ours, theirs *keeper.Tokens
+		theirs = keeper.NewTokens(booted(t, nil).Stamps, identity, time.Now, func(_ cluster.OperatorID, frame []byte) { ours.Frame(2, frame) })
+		startWorker := func() {
+			m.start(m.disk)
+			ours = keeper.NewTokens(m.Stamps, identity, time.Now, func(to cluster.OperatorID, frame []byte) {
+				if to == 2 {
+					theirs.Frame(1, frame)
+				}
+			})
+		}
+		expect := func(when string, want bool) {
+			t.Helper()
+			if m.MayPlanWith([]cluster.OperatorID{1, 2, 3, 4}) != want {
+				t.Errorf("%s, it may plan: %v", when, !want)
+			}
+		}
+		startWorker()
+		m.Prove(t.Context())
+		expect("with no absence", true)
+
+		m.NoteAbsence()
+		startWorker()
+		m.Prove(t.Context())
+		ours.Linked(2)
+		ours.Linked(3)
+		expect("after an absence, a crash and one answer", false)
+		time.Sleep(time.Second)
+		expect("once the old peer has had its time", true)
+
+		m.NoteTwin()
+		expect("after a copy has shown", false)
+		startWorker()
+		m.Prove(t.Context())
+		expect("after a start that is not proven", true)
+	})
+}

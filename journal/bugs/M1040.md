@@ -1,0 +1,13 @@
+# M1040: a queued key waits for the migration if over f of its members had no active key when they upgraded
+
+**Status.** Open.
+
+**Found by** the author of the fix for [M547](M547.md), as what that fix leaves.
+
+**How it shows.** The key becomes active after the upgrade from v0.2.0, and signs nothing until `pool migrate` or a vouch. Only the guard's refusal was run.
+
+**Cause.** Before the migration, views pass a key only on a disk that shows recent work, and these disks have no plan at all.
+
+**Fix.** None is known. Such a store is the same as every image of it, so to pass it is the model's control `anyQueuedKey`, which slashes.
+
+**Test.** `TestAQueuedKeyPassesAtAMemberWithNoActiveKey` is expected to fail.
