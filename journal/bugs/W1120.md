@@ -8,6 +8,6 @@
 
 **Fix.** Every node gives each epoch, and has drafts of its own. See [the decision](../decisions/accounts-from-every-node.md).
 
-**Cost.** Each of the pool's nodes now bears the accounts' requests, and an epoch waits for the slowest. Two nodes that differ leave a gap until a person names one.
+**Cost.** Each of the pool's nodes now bears the accounts' requests, and a reading waits up to half an epoch for the slowest. Two nodes that differ leave a gap until a person names one.
 
 **Test.** `TestOneWrongFieldOfTheFirstNodeChangesNoBooks`.

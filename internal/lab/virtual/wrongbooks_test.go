@@ -146,3 +146,19 @@ func wrongBooksOf(valid *validValues) (cases []*wrongBooks) {
 	slices.SortFunc(cases, func(a, b *wrongBooks) int { return strings.Compare(fmt.Sprint(*a), fmt.Sprint(*b)) })
 	return cases
 }
+
+func TestAFallbackThatHangsCostsTheBooksNoEpoch(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: richChain}, func(n *virtual.Network) {
+		must(0, n.Lab.Prune(n.T.Context(), true))
+		n.Pool.AddSpare().Use(virtual.On("/rewards/blocks/", holdBack))
+		dir := n.T.TempDir()
+		stop := serveAccounts(n, dir)
+		n.RunTo(38)
+		stop()
+		r := reportAccounts(n, dir, epochQuery(accounts.ByValidator, epochAt(n, 0), epochAt(n, 20)))
+		if err := reconcile.Check(r, must(n.Lab.Books(n.T.Context(), r.From, r.To))); err != nil {
+			n.T.Error(err)
+		}
+	})
+}

@@ -49,7 +49,7 @@ func (s *source) draftBalances(ctx context.Context, income *Epoch) error {
 		if err != nil || slices.ContainsFunc(saved, func(b balance) bool { return b.Block == body.Payload && b.Account == wanted }) {
 			continue
 		}
-		answers, _ := askAll(s.Reader, s.Executions, func(node *execution.Client) ([]balance, error) {
+		answers, _ := askAll(ctx, s.Reader, s.Executions, func(ctx context.Context, node *execution.Client) ([]balance, error) {
 			return valuer{source: s, node: node}.balancesAround(ctx, p.Slot, body.Payload, wanted)
 		})
 		for _, a := range answers {

@@ -40,7 +40,7 @@ func (r *Reader) Draft(ctx context.Context, indices []duty.ValidatorIndex) error
 	if r.Drafts == nil || len(indices) == 0 {
 		return nil
 	}
-	_, err := askAll(r, r.Node.Pasts(), func(past beacon.Past) (struct{}, error) {
+	_, err := askAll(ctx, r, r.Node.Pasts(), func(ctx context.Context, past beacon.Past) (struct{}, error) {
 		s, err := r.open(ctx, past)
 		if err == nil {
 			err = s.draftAll(ctx, inOrder(indices))

@@ -2,6 +2,7 @@ package income
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -30,11 +31,19 @@ type answer[T any] struct {
 const slowFailure = time.Second
 
 // askAll asks some nodes at once, and returns their answers in order. It fails only if there is none.
+// After the first answer the others have half an epoch, since a longer wait would cost the next epoch its draft.
 // Its error tells of pruning only if every node has pruned, since any other may have the answer later.
 func askAll[Node interface {
 	comparable
 	Name() string
-}, T any](r *Reader, nodes []Node, ask func(Node) (T, error)) (answers []answer[T], _ error) {
+}, T any](ctx context.Context, r *Reader, nodes []Node, ask func(context.Context, Node) (T, error)) (answers []answer[T], _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hurry := sync.OnceFunc(func() {
+		chain := r.Node.Pasts()[0].Chain()
+		timer := time.AfterFunc(chain.SlotLength*time.Duration(chain.SlotsPerEpoch)/2, cancel)
+		context.AfterFunc(ctx, func() { timer.Stop() })
+	})
 	var quick, slow []Node
 	for _, node := range nodes {
 		if _, isSlow := r.slow.Load(node); isSlow {
@@ -50,7 +59,9 @@ func askAll[Node interface {
 		for i, node := range group {
 			asking.Go(func() {
 				began := time.Now()
-				if values[i], errs[i] = ask(node); errs[i] != nil && time.Since(began) > slowFailure {
+				if values[i], errs[i] = ask(ctx, node); errs[i] == nil {
+					hurry()
+				} else if time.Since(began) > slowFailure {
 					r.slow.Store(node, true)
 				}
 			})

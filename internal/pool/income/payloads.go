@@ -33,15 +33,15 @@ type valuer struct {
 
 // value returns an epoch with the payloads of its proposals, as the execution nodes have them.
 func (v valuer) value(ctx context.Context, consensus *Epoch) (valuation, error) {
-	valueAt := func(node *execution.Client) (valuation, error) {
+	valueAt := func(ctx context.Context, node *execution.Client) (valuation, error) {
 		income, by := *consensus, v
 		income.Proposals, by.node = slices.Clone(income.Proposals), node
 		return valuation{&income, by}, by.valueProposals(ctx, income.Proposals)
 	}
 	if len(v.Executions) == 0 {
-		return valueAt(nil)
+		return valueAt(ctx, nil)
 	}
-	answers, err := askAll(v.Reader, v.Executions, valueAt)
+	answers, err := askAll(ctx, v.Reader, v.Executions, valueAt)
 	if err != nil {
 		return valuation{}, err
 	}

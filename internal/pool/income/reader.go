@@ -93,7 +93,7 @@ func isPruned(err error) bool {
 }
 
 func (r *Reader) openAll(ctx context.Context) ([]answer[*source], error) {
-	return askAll(r, r.Node.Pasts(), func(past beacon.Past) (*source, error) { return r.open(ctx, past) })
+	return askAll(ctx, r, r.Node.Pasts(), func(ctx context.Context, past beacon.Past) (*source, error) { return r.open(ctx, past) })
 }
 
 func (r *Reader) open(ctx context.Context, past beacon.Past) (*source, error) {
@@ -111,15 +111,15 @@ func (r *Reader) open(ctx context.Context, past beacon.Past) (*source, error) {
 }
 
 func (r *Reader) read(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (*Epoch, error) {
-	openSettled := func(past beacon.Past) (*source, error) {
+	openSettled := func(ctx context.Context, past beacon.Past) (*source, error) {
 		s, err := r.open(ctx, past)
 		if err == nil && epoch >= s.unsettled() {
 			return nil, ErrUnsettled
 		}
 		return s, err
 	}
-	found, err := askAll(r, r.Node.Pasts(), func(past beacon.Past) ([]*draft, error) {
-		s, err := openSettled(past)
+	found, err := askAll(ctx, r, r.Node.Pasts(), func(ctx context.Context, past beacon.Past) ([]*draft, error) {
+		s, err := openSettled(ctx, past)
 		if err != nil {
 			return nil, err
 		}
@@ -136,8 +136,8 @@ func (r *Reader) read(ctx context.Context, epoch duty.Epoch, indices []duty.Vali
 	if err != nil {
 		return nil, err
 	}
-	valued, err := askAll(r, r.Node.Pasts(), func(past beacon.Past) (valuation, error) {
-		s, err := openSettled(past)
+	valued, err := askAll(ctx, r, r.Node.Pasts(), func(ctx context.Context, past beacon.Past) (valuation, error) {
+		s, err := openSettled(ctx, past)
 		if err != nil {
 			return valuation{}, err
 		}
