@@ -21,6 +21,7 @@ import (
 )
 
 func TestAnOperatorKnowsWhenItCanStop(t *testing.T) {
+	t.Parallel()
 	const epochs = "slots: 48\nslots_per_epoch: 16\nvalidators: 16\n"
 	for name, c := range map[string]struct {
 		keys    string

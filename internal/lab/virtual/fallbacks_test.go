@@ -62,6 +62,7 @@ func TestASparesBlockCannotExhaustOurMemory(t *testing.T) {
 
 // A Date header is cut to the second, so the answer must not depend on when in a second the reload comes.
 func TestAReloadJudgesASparesClockAtEveryPhaseOfASecond(t *testing.T) {
+	t.Parallel()
 	for ms, refused := range map[time.Duration]bool{1020: true, 1900: true, -2050: true, 600: false, -600: false} {
 		t.Run(fmt.Sprint(int(ms)), func(t *testing.T) {
 			virtual.Run(t, virtual.Options{Scenario: "slots: 8", Allow: mayMissDuties}, func(n *virtual.Network) {
@@ -95,6 +96,7 @@ func takes(path string, d time.Duration) virtual.Middleware {
 
 // The first node takes 200 ms to import a block. The fallback answers 200 to blocks and envelopes, and drops them.
 func TestASpareThatSwallowsBlocksCostsNoEnvelope(t *testing.T) {
+	t.Parallel()
 	const scenario = `{gloas_epoch: 0, slots: 8, own_blocks: true, proposal_share: 1, build_ms: 300}`
 	swallow := func(path string) virtual.Middleware {
 		return virtual.On(path, func(http.ResponseWriter, *http.Request, http.Handler) {})
@@ -120,6 +122,7 @@ func TestASpareThatSwallowsBlocksCostsNoEnvelope(t *testing.T) {
 
 // The first node takes 400 ms to list the builders, which is a look into its state. The fallback lists none.
 func TestASpareThatListsNoBuildersCostsNoBlock(t *testing.T) {
+	t.Parallel()
 	const scenario = `{gloas_epoch: 0, slots: 8, own_blocks: true, proposal_share: 1, build_ms: 500,
 builder_share: 1, bid_spread: 0.01}`
 	for _, nodes := range []int{1, 2} {

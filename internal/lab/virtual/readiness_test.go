@@ -206,6 +206,7 @@ func stick(n *virtual.Network, node *virtual.Node, head duty.Slot) {
 
 // Two members of four have one node each, and both nodes are stuck. No attestation lands for eight epochs.
 func TestMembersWhoseNodesAreStuckAreNotReady(t *testing.T) {
+	t.Parallel()
 	const scenario = "{slots: 76, slots_per_epoch: 8, validators: 16, proposal_share: 0}"
 	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
 		n.RunTo(2.9)
@@ -243,6 +244,7 @@ func TestMembersWhoseNodesAreStuckAreNotReady(t *testing.T) {
 
 // The nodes of two members of four follow a branch of their own, which has new blocks. Nothing lands for four epochs.
 func TestMembersOnAnotherBranchAreNotShownToSign(t *testing.T) {
+	t.Parallel()
 	const scenario = "{slots: 44, slots_per_epoch: 8, validators: 16, proposal_share: 0}"
 	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
 		n.RunTo(2.9)

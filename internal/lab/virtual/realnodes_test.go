@@ -41,6 +41,7 @@ func replay(w http.ResponseWriter, recorded *httptest.ResponseRecorder) {
 
 // Lighthouse 9.0.0 cannot decode a request for attestation data that has no committee_index.
 func TestRealLighthouseNeedsACommitteeIndex(t *testing.T) {
+	t.Parallel()
 	for _, lighthouses := range []int{0, 1, 2, 3, 4} {
 		t.Run(fmt.Sprint(lighthouses, "-of-4"), func(t *testing.T) {
 			options := virtual.Options{Scenario: "{validators: 32, operators: 4, committee_sizes: {4: 1}, " +
@@ -97,6 +98,7 @@ func votesSent(n *virtual.Network) func() map[string]int {
 
 // Prysm 7.5.0 answers 503 until 9 s into the slot, unless both the payload and the blobs have come.
 func TestRealPrysmHoldsAnAbsentPayloadBack(t *testing.T) {
+	t.Parallel()
 	for _, prysms := range []int{0, 1, 2, 3, 4} {
 		t.Run(fmt.Sprint(prysms, "-of-4"), func(t *testing.T) {
 			var sent func() map[string]int
@@ -126,6 +128,7 @@ func TestRealPrysmHoldsAnAbsentPayloadBack(t *testing.T) {
 
 // The payload is in time, and the blobs come at 7 s. The specification says to wait for them until 9 s.
 func TestRealBlobsMayComeUntilNineSeconds(t *testing.T) {
+	t.Parallel()
 	var sent func() map[string]int
 	options := virtual.Options{Scenario: fmt.Sprintf(payloadsFor, 0)}
 	options.Before = func(n *virtual.Network) {
@@ -152,6 +155,7 @@ const ownBlocks = `{validators: 8, operators: 4, committee_sizes: {4: 1}, slots:
 
 // Teku 26.12 answers 400 to an envelope that it has already. Here every node but the first to be told has it.
 func TestRealTekuRefusesARepeatedEnvelope(t *testing.T) {
+	t.Parallel()
 	for _, teku := range []bool{false, true} {
 		t.Run(fmt.Sprint("teku=", teku), func(t *testing.T) {
 			var mu sync.Mutex

@@ -118,6 +118,7 @@ events:
 
 // Finality stops before the switch is final, so nobody hands over, and the keys stay with their members.
 func TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn(t *testing.T) {
+	t.Parallel()
 	virtual.Run(t, apart("{at: 8, do: no_finality}"), func(n *virtual.Network) {
 		n.RunTo(2)
 		n.Pool.DieAtSwitch(moveTo(n, 5, 6, 7, 8))
@@ -149,6 +150,7 @@ func TestARunWithAggregationIsJudgedAfterAReplacement(t *testing.T) {
 
 // The record must have the offers of the members that owe each proposal.
 func TestARunUnderGloasIsJudgedAfterAReplacement(t *testing.T) {
+	t.Parallel()
 	options := virtual.Options{
 		Scenario:  "{operators: 5, validators: 4, slots_per_epoch: 4, slots: 16, gloas_epoch: 0, proposal_share: 1}",
 		Committee: []uint32{1, 2, 3, 4},
