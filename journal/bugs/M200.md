@@ -14,4 +14,6 @@ Of 16 draws each with 21 blobs, 7 members lost 3 at 20 Mbit/s and 1 at 50, and n
 **Open.** 4 members at 10 Mbit/s lose 1 of 16, as before this change. The liar seems to hold each bulk, so nobody declares a shortfall, and it leads at the last call: what [M4](M4.md) leaves.
 A receipt that proved the piece was read would close that, and cost a hash of every piece. It cannot help while v0.3.0's receipts count, since a liar would send those. Liars that pace their false receipts can also still raise the speed; that was not run.
 
+**Tried.** Beside f + 1 full streams, up to f streams with room count for nothing in a shortfall. The marked test then passes, but 4 members at 20 Mbit/s lose 3 of 16 draws, where they lose none today. So it was left out.
+
 The tests are in `internal/core/engine/blindreceipts_test.go`.

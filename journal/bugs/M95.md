@@ -13,6 +13,8 @@ So neither round had a quorum. The dead member had signed the early reveal, so `
 **Tried.** A member with a small block stays with the last leader, if over f members report self-built blocks. That saved both runs with 4 members, but only 1 of 12 with 7.
 It was left out: liars can make such reports, and `model/turns.pml` has no blocks of mixed sizes.
 
+Tried too: a member with a small block shares out the turns by the size of the proposed one. The marked test still lost its block, and so then did `TestARoundThatIsLostToItsBlocksSizeCountsAsNoFaultyLeaders`.
+
 **Lead.** Model those first. All members must end a turn at about the same time, or a member must be able to vote in a round that it has left.
 
 **Since [warm links](../decisions/large-blocks.md)** both stories above land their blocks, because the copies come in time. The cause stands.
