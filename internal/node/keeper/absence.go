@@ -40,7 +40,7 @@ func (t *Tokens) askAgain() {
 	t.mu.Unlock()
 	for _, peer := range peers {
 		t.noteQuestion(peer, func(q *question) { q.answered = false })
-		t.Linked(peer)
+		t.ask(peer)
 	}
 }
 

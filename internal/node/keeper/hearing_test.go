@@ -42,6 +42,14 @@ func TestAfterAnAbsenceAProofWaitsFor2fMembers(t *testing.T) {
 		time.Sleep(time.Second)
 		expect("once the old peer has had its time", true)
 
+		keeper.NewTokens(booted(t, nil).Stamps, identity, time.Now, func(_ cluster.OperatorID, frame []byte) { ours.Frame(3, frame) }).Linked(1)
+		m.NoteAbsence()
+		time.Sleep(time.Second)
+		expect("while a peer that has tokens is silent", false)
+		ours.Linked(3)
+		time.Sleep(time.Second)
+		expect("once that peer is back on v0.3.0", true)
+
 		m.NoteTwin()
 		expect("after a copy has shown", false)
 		startWorker()

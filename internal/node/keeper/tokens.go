@@ -83,8 +83,14 @@ func (t *Tokens) seal(keeper uint64, at int64) token {
 
 func frameOf(kind byte, t token) []byte { return slices.Concat([]byte{TokenTag, kind}, t[:]) }
 
-// Linked gives a peer our token. With no keeper, its number is 0.
+// Linked takes a new link, before any of its frames. The peer may now run another release.
 func (t *Tokens) Linked(peer cluster.OperatorID) {
+	t.noteQuestion(peer, func(q *question) { *q = question{answered: q.answered} })
+	t.ask(peer)
+}
+
+// ask gives a peer our token. With no keeper, its number is 0.
+func (t *Tokens) ask(peer cluster.OperatorID) {
 	var keeper uint64
 	if link := t.stamps.link; link != nil {
 		keeper = link.Page.number.Load()
