@@ -1,16 +1,15 @@
 # M161: A pool that has lost over f witnesses for good cannot migrate once its operators have upgraded
 
-**Status.** Fixed.
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **What happens.** An opening needs the signed ends of 2f + 1 witnesses. The earlier release replaces lost witnesses by a takeover, which needs operators that still run it. Without those the pool can move no key.
 Its validators sign on and can exit, and only fellows or a vouch clear a restart. Where the witnesses are also a key's members, that key is lost anyway.
 
-**Fix.** `pool migrate --gone` replaces them first, by a takeover that drops no entry: a *rescue*. The old log's format has that already, so v0.3.0 folds the result.
-A rescue has no delay. So an operator endorses one only if it has itself missed the witnesses, reads an unopened lane, and has its keys in recent use. Without the last, a replaced guardian could use restored operators: the control `rescuesIdle` of [the model](../../model/chainlog/standings.go).
-A move that only the lost witnesses knew raises a doubt through its members, as after any takeover.
+**Why it is not fixed.** An opening by the guardian alone would let a replaced guardian end the log at an entry at which it was still in force. A reader with a short log could not tell.
+It would need a delay on the lane, and a way to cancel during it. That was not searched.
 
-An opening by the guardian alone was not built. v0.3.0 would void it, and a replaced guardian could end the log at an entry at which it was in force.
+**An attempt that failed.** In `cba83755`, `pool migrate --gone` replaced the lost witnesses by a takeover that dropped no entry. Upgraded operators endorsed it if they had missed the witnesses themselves, and had their keys in use. It migrated such a pool on real processes.
+An outside tester then got 6 of 6 keys slashed with it. The witnesses were only cut off, and held keys by a move that restored operators had lost. They never heard the announcement of [S544](S544.md), and renewed each other's leases while the opening passed the former members.
+Nothing tells lost witnesses from those that are cut off with no execution node, so we undid it.
 
-**Cost.** One new step. A rescue has no draft, so the guardian's keys must be at hand. Later imports need `--risk-slashing` while the lost witnesses are silent, as after any takeover.
-
-**Tests.** `TestAPoolMigratesWithoutHalfOfItsWitnesses`, which now runs whole operators, `TestAPoolMigratesWithoutAnyOfItsWitnesses`, `TestNoOperatorEndorsesARescueThatCouldHideAnything`, and the mutant `rescue-from-an-old-disk`.
+**Tests.** Marked as expected to fail: `TestAPoolMigratesWithoutHalfOfItsWitnesses` (`internal/pool/migration`).

@@ -42,7 +42,7 @@ Only the last was built and searched. The others fell by argument.
 The first design refused to close beside an open move, a waiting mandate or a standing rule, and sent the user to the earlier release. That release can do nothing once the witnesses have upgraded, so each refusal was a trap of the same kind.
 Those now end with the old log, and the command names them.
 
-A pool that has lost its witnesses must name others first: [M161](../bugs/M161.md).
+The price is [M161](../bugs/M161.md).
 
 ## Wrong guesses
 

@@ -170,7 +170,6 @@ var planted = map[string]string{
 
 	"standsUnread": "standing-with-no-node",
 	"standsIdle":   "standing-from-an-old-disk",
-	"rescuesIdle":  "rescue-from-an-old-disk",
 
 	"ownGuardianOnly":  "lineage-unread",
 	"anyLineage":       "lineage-left-out",

@@ -178,11 +178,7 @@ func TestLeases(t *testing.T) {
 }
 
 func TestStandings(t *testing.T) {
-	expectAll(t, oldMembersReturn, map[standings]string{
-		{standsUnread: true}: noOverlap,
-		{standsIdle: true}:   noOverlap,
-		{rescuesIdle: true}:  noUsurper,
-	})
+	expectAll(t, oldMembersReturn, map[standings]string{{standsUnread: true}: noOverlap, {standsIdle: true}: noOverlap})
 }
 
 func TestLineages(t *testing.T) {

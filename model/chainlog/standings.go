@@ -1,20 +1,13 @@
 package chainlog
 
-// The properties of an upgraded operator's word. noOverlap is among them.
-const (
-	// noUsurper: no replaced guardian gets a takeover endorsed.
-	noUsurper = "no_usurper"
-
-	oldMembersReturn = "goal: upgraded witnesses pass members on the old program"
-)
+// oldMembersReturn is the goal of standings. Its property is noOverlap.
+const oldMembersReturn = "goal: upgraded witnesses pass members on the old program"
 
 // standings is one key whose members run the old program, and ask upgraded witnesses at each start. Members and witnesses
-// each act as one, and can go back to disks that are over two epochs old. The witnesses also stand for the operators that endorse
-// a rescue. The zero value of each switch is the rule.
+// each act as one, and can go back to disks that are over two epochs old. The zero value of each switch is the rule.
 type standings struct {
 	standsUnread bool // a witness answers although it has not read the lane lately
 	standsIdle   bool // it answers although its disk has lain idle
-	rescuesIdle  bool // it endorses a rescue although its disk has lain idle
 }
 
 type standingState struct {
@@ -23,8 +16,6 @@ type standingState struct {
 	knowsOpening     bool
 	hasNode, isIdle  bool // the witnesses
 	hasLimit, passed bool // the first members
-
-	replaced, knowsGuardian, usurped bool
 }
 
 func (standings) start() standingState { return standingState{} }
@@ -34,23 +25,17 @@ func (m standings) steps(s standingState, take func(standingState, label)) {
 	step(func(s *standingState) { s.hasNode = !s.hasNode }, "the witnesses' nodes go, or come back")
 	step(func(s *standingState) { s.opened, s.knowsOpening = true, true }, "the pool migrates")
 	step(func(s *standingState) { s.opened = true }, "v0.3.0 migrates the pool, and announces nothing")
-	step(func(s *standingState) {
-		s.logged, s.knowsOpening, s.knowsGuardian, s.isIdle = false, false, false, true
-	}, "the witnesses are restored")
+	step(func(s *standingState) { s.logged, s.knowsOpening, s.isIdle = false, false, true }, "the witnesses are restored")
 	step(func(s *standingState) { s.hasLimit, s.passed = false, false }, "the members are restored")
 	if !s.moved {
 		step(func(s *standingState) { s.moved, s.hasLimit, s.logged = true, true, !s.opened }, "the key moves")
 	}
-	step(func(s *standingState) { s.replaced, s.knowsGuardian = true, true }, "the guardian is replaced")
 	seesNoOpening := !s.knowsOpening && (s.hasNode && !s.opened || !s.hasNode && m.standsUnread)
 	if seesNoOpening && (!s.isIdle || m.standsIdle) {
 		step(func(s *standingState) { s.passed = !s.logged }, "the witnesses give their standing")
 	}
-	if seesNoOpening && (!s.isIdle || m.rescuesIdle) && !s.knowsGuardian {
-		step(func(s *standingState) { s.usurped = s.replaced }, "the first guardian's rescue is endorsed")
-	}
 }
 
 func (standings) broken(s standingState) []string {
-	return failing(map[string]bool{noOverlap: s.moved && s.passed && !s.hasLimit, noUsurper: s.usurped, oldMembersReturn: s.passed})
+	return failing(map[string]bool{noOverlap: s.moved && s.passed && !s.hasLimit, oldMembersReturn: s.passed})
 }

@@ -33,7 +33,6 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, Ending)
 	checkStep(t, OfferOldLog)
 	checkStep(t, AnnounceOpening)
-	checkStep(t, Rescue)
 	checkStep(t, Rehearse)
 	checkStep(t, Open)
 	checkStep(t, Deal)

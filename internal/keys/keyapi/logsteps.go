@@ -23,9 +23,6 @@ var (
 
 	// AnnounceOpening has a witness save the guardian's signed opening, before the pool sends it.
 	AnnounceOpening = declare[mandate.Mandate, None]("announce-opening", maxWithEntries)
-
-	// Rescue has an operator endorse a takeover that replaces lost witnesses. If it has votes already, the operator follows it.
-	Rescue = declare[poollog.Decided, manifest.Signature]("rescue", maxWithEntries)
 )
 
 // LacksOldLog is the Problem in the Readings of an operator whose old log does not lead to the lane's opening.

@@ -47,7 +47,8 @@ var nowhere = sha256.Sum256([]byte("splitkey: this log goes on in the chain"))
 // one from any of the pool's operators. No copy can follow a dead end, so it changes no log.
 func DeadEnd(pool manifest.Digest, witnesses []cluster.OperatorID) *Decided {
 	takeover := &Takeover{Number: 1 << 52, KeptHeight: 1, Kept: nowhere, HotKey: nowhere, Witnesses: witnesses}
-	return takeover.entry(pool)
+	m := &Mandate{Pool: pool, Previous: nowhere, Order: Order{Takeover: takeover}}
+	return &Decided{Entry: Entry{Height: takeover.KeptHeight + 1, Previous: nowhere, Change: Change{Mandate: m}}}
 }
 
 // IsDeadEnd reports whether an entry, which may be nil, is a pool's dead end. It checks no signature.

@@ -65,14 +65,11 @@ func (c call) takeOffer(page []poollog.Decided) (none keyapi.None, _ error) {
 	if before := c.offered.Load(); before != nil && page[0].Height > 1 {
 		entries = *before
 	}
-	return none, c.offer(slices.Concat(entries, page))
-}
-
-func (p *pool) offer(entries []poollog.Decided) error {
-	if _, err := poollog.Verify(p.definition, entries); err != nil {
-		return err
+	entries = slices.Concat(entries, page)
+	if _, err := poollog.Verify(c.definition, entries); err != nil {
+		return none, err
 	}
-	p.offered.Store(&entries)
-	wait.Signal(p.wake)
-	return nil
+	c.offered.Store(&entries)
+	wait.Signal(c.wake)
+	return none, nil
 }

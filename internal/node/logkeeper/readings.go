@@ -26,8 +26,6 @@ type readings struct {
 	clock   anchor.Clock
 	old     oldLog // zero for a pool that began on the chain
 	hearing hearing
-	// missesWitnesses says that our latest hearing has failed.
-	missesWitnesses bool
 	// comparedIn is the last epoch in which f+1 other operators have shown no more of the old log, or nil.
 	comparedIn *duty.Epoch
 	leaseEnd   duty.Epoch

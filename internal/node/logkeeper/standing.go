@@ -17,21 +17,20 @@ func (c call) standingFor() *poollog.Standing {
 		// The caller can never fetch that far, so it takes this for no witness's word.
 		head := poollog.Head{Takeover: r.deadEnd.Takeover().Number, Height: r.deadEnd.Height, Entry: r.deadEnd.Digest()}
 		return &poollog.Standing{Head: head}
-	case c.isUnmigrated(r) && len(c.announced.all()) == 0 && c.hasKeptUp(r) && r.hearing.done && !r.old.awaitsTakeover:
+	case c.isUnmigrated(r) && c.hasWholeOldLog(r):
 		return &poollog.Standing{Head: r.old.head, Lock: r.old.lock}
 	}
 	return nil
 }
 
-// isUnmigrated reports whether a recent head shows no opening.
+// isUnmigrated reports whether a recent head shows no opening, and the pool has announced none.
 func (p *pool) isUnmigrated(r *readings) bool {
 	epoch, read := r.laneEpoch()
 	isRecent := read && epoch+leaseEpochs > r.first.EpochAt(p.keeper.Now())
-	return isRecent && !r.head.state.Opened && !r.head.state.Unexplained()
+	return isRecent && !r.head.state.Opened && !r.head.state.Unexplained() && len(p.announced.all()) == 0
 }
 
-// hasKeptUp reports whether our disk is known to be no old image.
-func (p *pool) hasKeptUp(r *readings) bool {
+func (p *pool) hasWholeOldLog(r *readings) bool {
 	k := p.keeper
-	return !k.HasHadMore(p.id, r.old.head) && k.UsesOldKeys != nil && k.UsesOldKeys(p.id)
+	return r.hearing.done && !r.old.awaitsTakeover && !k.HasHadMore(p.id, r.old.head) && k.UsesOldKeys != nil && k.UsesOldKeys(p.id)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -127,12 +126,6 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 			"bring back one operator, or a copy of this folder, from after the last change of witnesses or guardian",
 			poolstate.ErrLaneUsed)
 	}
-	if old.NeedsRescue(choices.Gone) {
-		if err := c.rescue(choices.Gone, cost); err != nil {
-			return err
-		}
-		old = c.oldLog
-	}
 	c.Progress("asking the members", 0, 1)
 	order, err := old.Opening(ctx, p.folder.Store, c.State().EpochAt(time.Now()), choices)
 	if err := cmp.Or(old.CheckTakeovers(p.folder.Path(), p.guardianFiles), err); err != nil {
@@ -152,31 +145,6 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 		return p.newCommand(ctx).migrateAgain(cost)
 	}
 	return err
-}
-
-// rescue replaces lost witnesses, and waits for up to two epochs until the new ones have signed the end of their log.
-func (c *command) rescue(gone []cluster.OperatorID, cost vault.Cost) error {
-	if !c.HasQuorum() {
-		return errors.New("nothing was changed: more than a third of the witnesses are gone, and no draft can replace them. " +
-			"Give the guardian's keys with --guardian")
-	}
-	if err := c.oldLog.CheckTakeovers(c.folder.Path(), c.guardianFiles); err != nil {
-		return err
-	}
-	c.Progress("replacing the lost witnesses", 0, 1)
-	hotKey, err := c.folder.MakeMigrationKey(cost)
-	if err == nil {
-		err = c.oldLog.Rescue(c.ctx, gone, hotKey, c.guardians)
-	}
-	spec := c.Definition().ChainSpec
-	for slots := 0; err == nil && !c.oldLog.IsEnded() && slots < 2*int(spec.SlotsPerEpoch); slots++ {
-		wait.Sleep(c.ctx, time.Duration(spec.SlotMS)*time.Millisecond)
-		err = c.readOldLog(c.ctx, manifest.Digest{}, nil)
-	}
-	if err != nil {
-		return err
-	}
-	return c.read()
 }
 
 // orderWithEpilogue has the guardian sign an order that names a new hot key, and the dead end that this key then sends.

@@ -42,16 +42,11 @@ func (l *OldLog) announceTo(ctx context.Context, id cluster.OperatorID, opening 
 	case account.Upgraded && account.Signature != nil && account.Endorsement == manifest.Signature{}:
 		return nil // v0.3.0 lacks the step, and a pool may migrate beside it
 	}
-	_, err := askOne(ctx, l, id, keyapi.AnnounceOpening, opening)
-	return err
-}
-
-func askOne[Q, A any](ctx context.Context, l *OldLog, id cluster.OperatorID, step keyapi.Step[Q, A], question Q) (none A, _ error) {
 	conn, _, hangUp, err := l.call(ctx, id)
 	if err != nil {
-		return none, err
+		return err
 	}
 	defer hangUp()
-	result, err := step.AskOne(conn, question, l.caller.Timeout)
-	return result.Answer, cmp.Or(err, result.Err())
+	result, err := keyapi.AnnounceOpening.AskOne(conn, opening, l.caller.Timeout)
+	return cmp.Or(err, result.Err())
 }

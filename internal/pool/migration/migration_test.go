@@ -20,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/pool/calls"
@@ -330,15 +331,12 @@ func TestAPoolMigratesWithoutAtMostFWitnesses(t *testing.T) {
 	}
 }
 
-// TestAPoolMigratesWithoutHalfOfItsWitnesses, in lab/released, has the rescue itself.
-func TestWithoutHalfOfItsWitnessesAPoolNeedsARescue(t *testing.T) {
+func TestAPoolMigratesWithoutHalfOfItsWitnesses(t *testing.T) {
+	known.Bug(t, "M161", "fewer than two thirds")
 	f := newFleet(t)
 	f.each(ids{1, 2}, down)
-	if _, err := f.draft(Choices{Gone: ids{1, 2}}); !errors.Is(err, ErrFewEnds) {
-		t.Errorf("the two that are left give %v", err)
-	}
-	if log := f.read(manifest.Digest{}); !log.NeedsRescue(ids{1, 2}) || log.NeedsRescue(ids{1, 3}) {
-		t.Error("a rescue is for over f witnesses that are both silent and given up")
+	if _, err := f.draft(Choices{Gone: ids{1, 2}}); err != nil {
+		t.Error(err)
 	}
 }
 

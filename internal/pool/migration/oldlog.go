@@ -1,5 +1,5 @@
 // Package migration reads the log of a pool that witnesses have kept, and says whether the pool's lane may go on from it.
-// At the operators it changes only this: it announces the opening, and replaces witnesses that are lost.
+// It changes nothing at any operator.
 //
 // The operators upgrade in any order. An upgraded witness votes no more, and signs where its log ends. The guardian then
 // opens the lane, in one record with those signatures. The validators sign throughout.

@@ -106,17 +106,10 @@ func (l *OldLog) checkUpgraded(gone []cluster.OperatorID) error {
 		lacking = append(lacking, "these do not answer: "+l.Names(silent))
 	}
 	if len(lacking) > 0 {
-		return fmt.Errorf("%w; %s. Run this command again then. To go on without up to %d of them, "+
-			"or without any that are lost for good, name each with --gone",
+		return fmt.Errorf("%w; %s. Run this command again then. To go on without up to %d of them, name each with --gone",
 			ErrNotUpgraded, strings.Join(lacking, "; "), l.State.Witnesses.F())
 	}
 	return nil
-}
-
-// IsEnded reports whether 2f+1 witnesses have signed the log's last entry.
-func (l *OldLog) IsEnded() bool {
-	_, err := l.signedEnds()
-	return err == nil
 }
 
 func (l *OldLog) signedEnds() (ends []mandate.SignedEnd, _ error) {
