@@ -10,7 +10,7 @@ Case: moved-operators-are-lost-to-the-pool
 
 **Cause.** A move spreads only between processes that run. A pool listens nowhere, and operators have no account with which to write to the chain.
 
-**Fix.** The finding `silent` now names the remedy: one present record for `pool add`. No more was tried. Nobody is left at any address that the pool knows, so a fix needs a new place in which operators publish their addresses. Putting the moves that a pool learns on its lane would help only new folders.
+**Fix.** The finding `silent` now names the remedy: one present record for `pool add`. No fix is possible with what a pool can read today. Its store and the chain are the same as if all four had died, and each address that it knows is silent. So a fix needs a new place in which operators publish their addresses. Putting the moves that a pool learns on its lane would help only new folders.
 
 **Cost.** None.
 

@@ -1,11 +1,15 @@
 package keyapi
 
 import (
+	"crypto/ed25519"
+	"crypto/sha256"
+
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/dkg"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -49,7 +53,26 @@ type GenerationName struct {
 type Opening struct {
 	dkg.Session `codec:"1,session"` // the session to join
 	Import      *dkg.Deal           `codec:"2,import_deal"` // the staker's deal, for an import
-	Unknown     codec.Unknown
+	// Backing has the guardian's signatures on this very session, if its keys are at hand. They show that it is no thief's.
+	Backing []mandate.Signature `codec:"160,backing"`
+	Unknown codec.Unknown
+}
+
+func (o *Opening) backed() manifest.Digest {
+	session := o.Digest()
+	return sha256.Sum256(append([]byte("splitkey: the guardian backs this session"), session[:]...))
+}
+
+// Back adds the signatures of some of the guardian's keys.
+func (o *Opening) Back(guardianKeys []ed25519.PrivateKey) {
+	for _, key := range guardianKeys {
+		o.Backing = append(o.Backing, mandate.Signature{Key: mandate.Ed25519(manifest.KeyOf(key)), Signature: manifest.Sign(key, o.backed())})
+	}
+}
+
+// IsBackedBy reports whether a guardian's quorum has signed the session.
+func (o *Opening) IsBackedBy(guardian manifest.Guardian) bool {
+	return len(o.Backing) > 0 && mandate.CheckQuorum(o.backed(), o.Backing, guardian) == nil
 }
 
 // Joining is an operator's answer to an Opening.

@@ -73,14 +73,18 @@ func (m *Mandate) Verify(pool manifest.Digest, guardian manifest.Guardian) error
 	if m.IsChained() == (m.Previous == manifest.Digest{}) {
 		return errors.New("a mandate names the previous one, unless it is a notice or an exit")
 	}
-	if len(m.Signatures) > manifest.MaxGuardianKeys {
+	return CheckQuorum(m.Digest(), m.Signatures, guardian)
+}
+
+// CheckQuorum fails unless a guardian's quorum has signed a digest.
+func CheckQuorum(digest manifest.Digest, signatures []Signature, guardian manifest.Guardian) error {
+	if len(signatures) > manifest.MaxGuardianKeys {
 		return fmt.Errorf("a mandate has at most %d signatures", manifest.MaxGuardianKeys)
 	}
-	digest := m.Digest()
 	signed := 0
 	for _, key := range guardian.Keys {
 		byKey := func(s Signature) bool { return s.Key == Ed25519(key) && key.Signed(digest, s.Signature) }
-		if slices.ContainsFunc(m.Signatures, byKey) {
+		if slices.ContainsFunc(signatures, byKey) {
 			signed++
 		}
 	}

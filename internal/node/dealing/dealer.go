@@ -64,7 +64,12 @@ type Sessions struct {
 	hangUp    func()
 	recordsOf func(*manifest.Sharing) []manifest.OperatorRecord
 
-	open map[manifest.Digest]*dkg.Participant // it changes only under the Dealer's lock
+	open map[manifest.Digest]*session // it changes only under the Dealer's lock
+}
+
+type session struct {
+	*dkg.Participant
+	isBacked bool // by the guardian
 }
 
 // Connect returns the sessions of one connection, which the caller must close. The function hangUp ends the connection,
@@ -72,7 +77,7 @@ type Sessions struct {
 func (d *Dealer) Connect(
 	pool manifest.Digest, hotKey manifest.Key, hangUp func(), recordsOf func(*manifest.Sharing) []manifest.OperatorRecord,
 ) *Sessions {
-	s := &Sessions{d, pool, hotKey, hangUp, recordsOf, map[manifest.Digest]*dkg.Participant{}}
+	s := &Sessions{d, pool, hotKey, hangUp, recordsOf, map[manifest.Digest]*session{}}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.groups[s] = true
@@ -94,7 +99,7 @@ const sessionRoom = keyapi.MaxQuestions
 // add keeps a session, or reports that it was opened before, or that there is no room.
 // In a full room, the other connection with the most sessions ends: it may be a thief's, or a dead machine's.
 // Its sessions stay until its last request is over, so there is as much room again for those.
-func (s *Sessions) add(p *dkg.Participant) bool {
+func (s *Sessions) add(p *session) bool {
 	d, name := s.dealer, p.Digest()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -19,17 +19,18 @@ type room struct {
 
 // mostAttempts is how many pending shares of one validator, for one list of members, one hot key can make us keep. Until
 // it expires, any of them may get its switch, so none makes way for another. A thief's do not count against the next hot
-// key, and those that a faulty member has spoiled do not count against its replacement.
+// key, nor against those that the guardian backs. Those that a faulty member has spoiled do not count against its replacement.
 const mostAttempts = 8
 
 type attempt struct {
 	validatorID sharedb.ValidatorID
 	hotKey      manifest.Key
 	members     string
+	isBacked    bool
 }
 
 func attemptOf(p *sharedb.PendingShare) attempt {
-	return attempt{sharedb.IDOf(&p.Sharing), p.HotKey, fmt.Sprint(p.Members.IDs())}
+	return attempt{sharedb.IDOf(&p.Sharing), p.HotKey, fmt.Sprint(p.Members.IDs()), p.Backed}
 }
 
 func roomIn(c *sharedb.Contents, pool manifest.Digest) *room {

@@ -52,6 +52,7 @@ func (s *Sessions) finish(choice keyapi.Choice) (p sharedb.PendingShare, err err
 		return p, errNotOpen
 	}
 	p = sharedb.PendingShare{Mandate: session.Mandate, Expiry: session.Expiry, Import: session.IsImport(), HotKey: s.hotKey}
+	p.Backed = session.isBacked
 	if p.Sharing, p.Share, err = session.Finish(choice.Dealers); err != nil {
 		return p, err
 	}

@@ -17,7 +17,7 @@ import (
 
 func (c *command) newRunner() *keyjob.Runner {
 	r := &keyjob.Runner{
-		Folder: c.folder, Log: c.log, Sender: c.sender, Caller: c.Caller,
+		Folder: c.folder, Log: c.log, Sender: c.sender, Caller: c.Caller, Guardian: c.signingKeys(),
 		Without: c.options.Without, Pace: c.FirstBatch, Progress: c.Progress,
 		AtOnce: c.AtOnce, Retire: c.signDeposits, ManyBatches: c.keepConnections,
 	}

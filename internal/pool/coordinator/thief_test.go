@@ -171,10 +171,17 @@ func (w *world) spendAMovesAttempts() {
 }
 
 func TestAThiefsAttemptsDoNotBlockANewcomer(t *testing.T) {
-	known.Bug(t, "M165", "whose switches have yet to expire")
 	shape{operators: 5, capacity: 1}.run(t, func(w *world) {
 		w.spendAMovesAttempts()
 		w.done(w.pool.Replace(w.Context(), 4, 5))
+	})
+}
+
+func TestAThiefsAttemptsDoNotBlockAnOfflineGuardiansMove(t *testing.T) {
+	known.Bug(t, "M165", "whose switches have yet to expire")
+	shape{operators: 5, capacity: 1}.run(t, func(w *world) {
+		w.spendAMovesAttempts()
+		w.done(w.pool.ResumeOrdered(w.Context()))
 	})
 }
 
@@ -187,8 +194,9 @@ func TestEachCureForAThiefsAttemptsWorks(t *testing.T) {
 		t.Run(advice, func(t *testing.T) {
 			shape{operators: 5, capacity: 1}.run(t, func(w *world) {
 				w.spendAMovesAttempts()
-				w.fails(advice, must(w.pool.Replace(w.Context(), 4, 5)))
+				w.fails(advice, must(w.pool.ResumeOrdered(w.Context()))) // which uses no key of the guardian
 				follow(w)
+				w.done(w.pool.ResumeOrdered(w.Context()))
 				w.done(w.pool.Replace(w.Context(), 4, 5))
 			})
 		})

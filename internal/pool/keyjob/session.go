@@ -30,6 +30,7 @@ import (
 type session struct {
 	*dkg.Coordinator
 	job      *Job
+	opening  keyapi.Opening
 	imported []dkg.Deal // each member's deal, by place
 	requests []dkg.DealRequest
 	sealed   []dkg.SealedDeal
@@ -104,7 +105,8 @@ func (a *attempt) newSession(j *Job, expiry duty.Epoch) (_ *session, err error) 
 			return nil, err
 		}
 	}
-	s.Coordinator = dkg.NewCoordinator(terms)
+	s.Coordinator, s.opening = dkg.NewCoordinator(terms), keyapi.Opening{Session: terms}
+	s.opening.Back(a.Guardian)
 	return s, nil
 }
 
@@ -151,7 +153,7 @@ func (s *session) markAbsent(m manifest.Member, err error) {
 
 func (s *session) open(ask calls.Asker[keyapi.Opening, keyapi.Joining]) {
 	for place, m := range s.Parties() {
-		opening := keyapi.Opening{Session: s.Session}
+		opening := s.opening
 		if s.imported != nil {
 			opening.Import = &s.imported[place]
 		}
