@@ -1,6 +1,6 @@
 # M25: A member that is away while a faulty one is replaced gets no share
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It is what remains of [M7](M7.md).
+**Status.** `pool resume` with the guardian now gives that member a share. Without the guardian it is open, and listed under the [known issues](../../docs/limits.md#known-issues). It is what remains of [M7](M7.md).
 
 **How it showed.** Of seven members one is dead, and another is briefly down. `pool replace` seats a newcomer, and leaves the second member out. The committee has six shares, as it had before, but does not get its seventh by itself. The command names that member, and asks for a refresh.
 
@@ -14,7 +14,7 @@ Three other ways were weighed:
 
 | Way | Why not |
 |---|---|
-| `pool resume` refreshes if it has the guardian | It still takes a person and the guardian, as `pool refresh` does. And that mandate would make the standing rule's spares the guardian's, unasked |
+| `pool resume` refreshes if it has the guardian | Built, for the guardian's own moves. It still takes a person. After a move by the standing rule, its mandate would make the spares the guardian's, unasked |
 | `pool replace` leaves a refresh open | An open mandate keeps the standing rule from replacing that member, if it stays away. And the mender has no guardian |
 | 2f + 1 holders compute the missing share for its member | It needs no mandate and no watermark, so it was the best lead. See below |
 
@@ -35,6 +35,6 @@ One run with three liars among ten gave the same: f, f, 2f + 1, f + 1 and 2f + 1
 With the repair the hot key would be enough, at any time. That lies outside the bound of f faulty members, but it is slashable where today it is not, and the bug costs only a spare share.
 A repair that takes a mandate closes that, and is then no better than `pool refresh`. So none of it was built.
 
-**Tests.** Marked as expected to fail: `TestAMemberThatIsAwayWhileADeadOneIsReplacedGetsAShare` (`internal/pool/coordinator`).
+**Tests.** `TestAMemberThatIsAwayWhileADeadOneIsReplacedGetsAShare`. Marked as expected to fail: `TestAMemberThatWasAwayGetsAShareWithNoGuardian` (`internal/pool/coordinator`).
 
 **Attacked.** By reading. The reasons against each of the weighed ways hold. They do not show that no fix is possible. Nobody else has read the model.

@@ -112,6 +112,7 @@ func resumeCommand(o *poolOptions) *cobra.Command {
 Finish what an interrupted command began.
 Confirm each admission, new guardian, shorter delay and withdrawal address whose delay has passed.
 That takes no guardian, unless a resharing must be dealt again. It exchanges no member.
+With the guardian, it also deals again if a member was away during a move, and is back.
 An import is finished by "pool import", and a stop by "pool stop": those have the whole keys.`,
 		Args: cobra.NoArgs,
 	}

@@ -200,7 +200,15 @@ func TestTheReplacementOfADeadMemberNamesWhomItLeavesOut(t *testing.T) {
 
 // The replacement may refuse, or wait, or the member may get its share later.
 func TestAMemberThatIsAwayWhileADeadOneIsReplacedGetsAShare(t *testing.T) {
+	resumeAfterAnAbsence(t, func(*world) {})
+}
+
+func TestAMemberThatWasAwayGetsAShareWithNoGuardian(t *testing.T) {
 	known.Bug(t, "M25", `hold a share, want all seven`)
+	resumeAfterAnAbsence(t, (*world).sendGuardianAway)
+}
+
+func resumeAfterAnAbsence(t *testing.T, before func(*world)) {
 	inWorld(t, 8, func(w *world) {
 		w.create(seven)
 		w.nodes[6].kill()
@@ -208,6 +216,7 @@ func TestAMemberThatIsAwayWhileADeadOneIsReplacedGetsAShare(t *testing.T) {
 		must(w.pool.Replace(w.Context(), 7, 8))
 		w.nodes[6].start()
 		w.pass(3)
+		before(w)
 		w.done(w.pool.Resume(w.Context()))
 		if got := w.signers(w.validators()[0]); len(got) != 7 {
 			w.Errorf("%v hold a share, want all seven", got)

@@ -275,6 +275,9 @@ func (m *mover) resume() (*report.Outcome, error) {
 	if err != nil {
 		return m.conclude(m.runner, err)
 	}
+	if m.HasQuorum() {
+		return m.move(planner.Complete(m.keys))
+	}
 	return m.move(planner.Resume(m.keys))
 }
 

@@ -116,6 +116,23 @@ func Resume(surveyed survey.Snapshot) Request {
 	}}
 }
 
+// Complete is Resume for a command that has the guardian. It also asks for new shares where the guardian's last change of
+// members has left out one that answers by now.
+func Complete(surveyed survey.Snapshot) Request {
+	resume := Resume(surveyed).Choose
+	return Request{Choose: func(v *validator, candidates []placement.Operator) ([]cluster.OperatorID, error) {
+		k := surveyed[v.ValidatorID]
+		if v.Open == nil && k != nil && k.NextGeneration() == v.NextGeneration() && k.Last() > 0 && k.Certificate(k.Last()) != nil {
+			last := k.Newest()
+			wasMoved := last.Kind == poolstate.Reshare && last.Leaver == 0 && !slices.Equal(last.Members, k.Generation(k.Last()-1).Members)
+			if holders, shareless := k.Holders(k.Last()); wasMoved && shareless > 0 && holders+shareless == len(last.Members) {
+				return v.Members(), nil
+			}
+		}
+		return resume(v, candidates)
+	}}
+}
+
 // EvenIfLogged also asks for new shares where the log has the wanted members, but their shares were lost before the handover.
 // That switch never takes effect, so the former members still have the key.
 func (r Request) EvenIfLogged(surveyed survey.Snapshot) Request {
