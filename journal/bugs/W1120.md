@@ -10,4 +10,4 @@
 
 **Cost.** Each of the pool's nodes now bears the accounts' requests, and a reading waits up to half an epoch for the slowest. Two nodes that differ leave a gap until a person names one.
 
-**Test.** `TestOneWrongFieldOfTheFirstNodeChangesNoBooks`.
+**Test.** `TestOneWrongFieldOfTheFirstNodeChangesNoBooks`. The first form of the fix waited for a fallback that hung, which lost epochs: `TestAFallbackThatHangsCostsTheBooksNoEpoch`.

@@ -6,7 +6,7 @@
 
 **Cause.** The simulated chain has a block in each slot, and names our validator as its proposer only once ours has landed. So a miss looks like a reorganisation, and one root can have two proposers.
 
-**Fix.** Not tried: with `own_blocks` the chain would stand still during an outage, which each script and walk-through would have to allow for. The pages now show these blocks as unjudged ([W821](W821.md)).
+**Fix.** Not tried. The pool owes every slot of that chain, so with `own_blocks` it would stand still during an outage, and take no record. A smaller share would change the workload of each script and walk-through. The pages show these blocks as unjudged ([W821](W821.md)), and the report has them as missed ([W787](W787.md)).
 
 **Cost.** None.
 
