@@ -88,3 +88,20 @@ func TestARestartUnderIzarIsWarnedOfForAnEpoch(t *testing.T) {
 		}
 	})
 }
+
+func TestANewcomerUnderIzarSaysThatItAwaitsLeaves(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, izarSeats("slots: 32, proposal_share: 0"), func(n *virtual.Network) {
+		n.RunTo(1)
+		n.Pool.Do(moveIzarKeysTo(1, 2, 3, 5))
+		var hasShown, shows bool
+		for n.Now() < 30 {
+			n.RunTo(n.Now() + 1)
+			_, shows = concernOf(n.Operator(5), "izar_leaves_awaited")
+			hasShown = hasShown || shows
+		}
+		if !hasShown || shows {
+			n.T.Errorf("it has warned: %v, and still does: %v", hasShown, shows)
+		}
+	})
+}

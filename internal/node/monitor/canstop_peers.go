@@ -114,7 +114,7 @@ func (s Snapshot) awaitsLeaves() bool {
 	return isNear && slices.ContainsFunc(s.IzarKeys, keymanager.IzarTrouble.IsOurLack) || s.nextLeaves() > 0
 }
 
-// nextLeaves returns the epoch from which each leanXMSS key has a leaf for a block that was born after our start.
+// nextLeaves returns the epoch from which each leanXMSS key has a leaf for a block that is younger than our start and our seat.
 // It is 0 if none waits for one, as when we have regained the older leaves.
 func (s Snapshot) nextLeaves() (from duty.Epoch) {
 	epoch, isNear := s.IzarEpoch()
@@ -126,7 +126,7 @@ func (s Snapshot) nextLeaves() (from duty.Epoch) {
 			continue
 		}
 		_, born, err := v.Izar.Layout.LaneLeaf(txmss.BlockLane, uint64(epoch))
-		if err == nil && s.Chain.FirstSlot(duty.Epoch(born)) <= s.StartSlot {
+		if err == nil && (s.Chain.FirstSlot(duty.Epoch(born)) <= s.StartSlot || duty.Epoch(born) < v.LowWatermark.Target) {
 			from = max(from, duty.Epoch(born)+txmss.PeriodEpochs)
 		}
 	}
