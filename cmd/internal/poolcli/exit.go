@@ -145,7 +145,7 @@ func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exit
 	wanted, err := p.wantedExits(ctx, keys, options, result)
 	if err == nil && options.files.named() {
 		wanted, err = p.dropSavedExits(ctx, wanted, options, result)
-	} else if err == nil && len(keys) > 0 && len(wanted) > 0 {
+	} else if err == nil && len(wanted) > 0 {
 		err = p.CheckNoSourcesStay(ctx, keys)
 	}
 	if err != nil || len(wanted) == 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/input"
 )
 
 const accountsDir = "accounts"
@@ -24,6 +25,7 @@ type reportOptions struct {
 	from, to, by, accounts        string
 	payouts, poolFee, operatorFee string
 	fees                          accounts.Fees
+	owners                        accounts.Owners
 }
 
 // reported is the result of `pool report`.
@@ -50,6 +52,8 @@ func reportCommand(o *poolOptions) *cobra.Command {
 	flags.StringVar(&r.payouts, "payouts", "", "also write what each customer, each operator and the pool are due to this CSV `FILE`")
 	flags.StringVar(&r.poolFee, "pool-fee", "", "for --payouts: the `PERCENT` of each customer's income that the pool keeps")
 	flags.StringVar(&r.operatorFee, "operator-fee", "", "for --payouts: the `PERCENT` that the operators divide")
+	accountsFlag(cmd, &r.owners.Pools, "pools-account", "the pool's")
+	accountsFlag(cmd, &r.owners.Customers, "customers-account", "their customer's")
 	for _, name := range []string{"from", "to", "accounts", "payouts"} {
 		cli.Check(cmd, name, func() error {
 			if cmd.Flag(name).Value.String() == "" { // an unset variable must not pay out the pool's whole life again
@@ -74,11 +78,28 @@ func reportCommand(o *poolOptions) *cobra.Command {
 		if err := r.fees.Check(); err != nil {
 			return cli.Usage.Wrap(err)
 		}
+		if slices.ContainsFunc(r.owners.Pools, func(a duty.Address) bool { return slices.Contains(r.owners.Customers, a) }) {
+			return cli.Usage.Errorf("--pools-account and --customers-account name the same address")
+		}
 		o.readOnly = true
 		o.mayBeBehind = true // the epochs that the log does not reach are a gap
 		return o.withPool(cmd, r.run)
 	}
 	return cmd
+}
+
+func accountsFlag(cmd *cobra.Command, into *[]duty.Address, name, whose string) {
+	texts := cmd.Flags().StringArray(name, nil, "for --payouts: a former fee recipient of the pool that validators have kept, if that `ADDRESS` is "+whose)
+	cli.Check(cmd, name, func() error {
+		for _, text := range *texts {
+			address, err := input.Address(text)
+			if err != nil {
+				return err
+			}
+			*into = append(*into, address)
+		}
+		return nil
+	})
 }
 
 func (r *reportOptions) run(ctx context.Context, p openPool) error {
@@ -160,6 +181,7 @@ func (r *reportOptions) adviseOn(gaps []accounts.Gap) string {
 
 // writePayouts replaces no file that differs, since somebody may have paid by it.
 func (r *reportOptions) writePayouts(report *accounts.Report) (*accounts.Payouts, error) {
+	report.Owners = r.owners
 	payouts, err := report.Payouts(r.fees)
 	if err != nil {
 		return nil, err

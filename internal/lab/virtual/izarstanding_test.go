@@ -134,6 +134,26 @@ func TestAFolderWithNoCertificateKnowsWhenAnIzarKeyEnds(t *testing.T) {
 	})
 }
 
+func TestAnExitOfAllLeavesNoStoppedSourceWithoutItsTarget(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, beforeIzar(30, 96), func(n *virtual.Network) {
+		n.RunTo(0.7)
+		target := must(readStakes(n)).Stakes[0]
+		secrets, keys := importNew(n, 1)
+		n.Pool.Do(makeIzarKeys(128, time.Minute, target.Key))
+		registerIzarKey(n, 0, target.Credentials.Address())
+		n.Ledger.SubmitFrom(chain.BareKeysAddress, request.ConsolidateAtIzar(request.Name(keys[0]), target.Name))
+		n.RunTo(max(n.Now(), 36.7))
+		n.Pool.Do(stopImported(secrets))
+		_, err := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return new(report.Outcome), p.CheckNoSourcesStay(ctx, nil)
+		})
+		if !strings.Contains(fmt.Sprint(err), "would be exited instead") {
+			n.T.Error(err)
+		}
+	})
+}
+
 func TestATargetIsNotExitedWithoutItsSources(t *testing.T) {
 	t.Parallel()
 	options := beforeIzar(14, 40)

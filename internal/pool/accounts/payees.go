@@ -1,8 +1,11 @@
 package accounts
 
 import (
+	"fmt"
+	"maps"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -35,7 +38,8 @@ func (r *Roll) dueIn(paid duty.Address, v *Validator, epoch duty.Epoch) (_ duty.
 
 // splitTerms begins a new term wherever a validator gains or loses a fee recipient of its own, and notes those that have one.
 // No sheet says who was paid, so the payouts tell by the term.
-// An account is the pool's while it is the pool's fee recipient, or if it was that when the validator was given it.
+// An account is the pool's while it is the pool's fee recipient. If it was that only when the validator was given it, the
+// log cannot tell the pool's former account from a customer's that the pool had named by mistake.
 func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	var begins []duty.Epoch
 	for _, term := range v.Customers {
@@ -47,15 +51,25 @@ func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	slices.Sort(begins)
 
 	var terms []customers.Term
-	var recipient duty.Address
+	var recipient, wasDoubted duty.Address
 	wasOwn, wasPools := false, false
 	for _, from := range begins {
 		if next := r.FeeRecipient(v, from); next != recipient {
 			recipient, wasPools = next, next == r.poolsRecipient(max(from, v.Joined))
 		}
 		name, isOwn := v.customer(termAt(v.Customers, from)), !wasPools && recipient != r.poolsRecipient(from)
-		if len(terms) > 0 && terms[len(terms)-1].Name == name && isOwn == wasOwn {
+		var doubted duty.Address
+		if wasPools && recipient != r.poolsRecipient(max(from, v.Joined)) {
+			doubted = recipient
+		}
+		if len(terms) > 0 && terms[len(terms)-1].Name == name && isOwn == wasOwn && doubted == wasDoubted {
 			continue
+		}
+		if wasDoubted = doubted; doubted != (duty.Address{}) {
+			if v.DoubtedTerms == nil {
+				v.DoubtedTerms = map[int32]duty.Address{}
+			}
+			v.DoubtedTerms[int32(len(terms))] = doubted
 		}
 		if isOwn {
 			v.OwnTerms = append(v.OwnTerms, int32(len(terms)))
@@ -114,11 +128,14 @@ func (r *Roll) sortPayees(read *income.Epoch, positions map[duty.ValidatorIndex]
 }
 
 // ownFees returns, by customer, what the chain has sent to the validators' own fee recipients.
-func (r *Report) ownFees() map[string]int64 {
-	sent := map[string]int64{}
+func (r *Report) ownFees() (map[string]int64, error) {
+	sent, doubted := map[string]int64{}, map[string]bool{}
 	add := func(v *Validator, term int32, gwei int64) {
-		if slices.Contains(v.OwnTerms, term) {
+		switch account, isDoubted := v.DoubtedTerms[term]; {
+		case slices.Contains(v.OwnTerms, term), isDoubted && slices.Contains(r.Owners.Customers, account):
 			sent[v.customer(term)] += gwei
+		case isDoubted && gwei != 0 && !slices.Contains(r.Owners.Pools, account):
+			doubted[account.String()] = true
 		}
 	}
 	for l := range r.sums.lines() {
@@ -129,5 +146,12 @@ func (r *Report) ownFees() map[string]int64 {
 		add(v, termAt(v.Customers, stray.Epoch), -stray.Gwei)
 		add(v, termAt(v.Customers, stray.DueIn), stray.Gwei)
 	}
-	return sent
+	if len(doubted) > 0 {
+		return nil, fmt.Errorf("blocks have paid %s, which validators have kept since it was the pool's fee recipient: "+
+			"say whose it is, with --pools-account or --customers-account", strings.Join(slices.Sorted(maps.Keys(doubted)), " and "))
+	}
+	return sent, nil
 }
+
+// Owners says whose some fee recipients are, where the log cannot tell.
+type Owners struct{ Pools, Customers []duty.Address }

@@ -89,7 +89,11 @@ func (r *Report) Payouts(fees Fees) (*Payouts, error) {
 	all := &Payouts{Span: r.Span, Fees: fees}
 	pool := Payout{Role: PoolRole}
 	due := map[cluster.OperatorID]int64{}
-	payees, sent := r.customers(), r.ownFees()
+	sent, err := r.ownFees()
+	if err != nil {
+		return nil, err
+	}
+	payees := r.customers()
 	for _, name := range slices.Sorted(maps.Keys(sent)) {
 		byName := func(c customer, name string) int { return cmp.Compare(c.name, name) }
 		if at, hasEarned := slices.BinarySearchFunc(payees, name, byName); !hasEarned { // a seller's account was paid late

@@ -28,6 +28,8 @@ func (q Query) Check() error {
 
 // Report is the duties and the income of a span. Its sums leave out the Gaps.
 type Report struct {
+	Owners Owners `json:"-"` // for Payouts
+
 	By Grouping `json:"by"`
 	Span
 	Begins time.Time     `json:"begins"` // the start of the first epoch

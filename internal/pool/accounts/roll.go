@@ -36,12 +36,14 @@ type Roll struct {
 type Validator struct {
 	ID        manifest.Digest
 	PublicKey tbls.PublicKey
-	Graffiti  string                 // as it is now
-	Joined    duty.Epoch             // in which its first shares were dealt
-	Customers []customers.Term       // oldest first, from epoch 0; or none
-	OwnTerms  []int32                // the terms of Customers in which it has a fee recipient of its own
-	Members   [][]cluster.OperatorID // by generation; a stop has none
-	Tenures   []survey.Tenure        // of the generations that have begun, oldest first
+	Graffiti  string           // as it is now
+	Joined    duty.Epoch       // in which its first shares were dealt
+	Customers []customers.Term // oldest first, from epoch 0; or none
+	OwnTerms  []int32          // the terms of Customers in which it has a fee recipient of its own
+	// DoubtedTerms are those in which it has kept a fee recipient that the pool has left.
+	DoubtedTerms map[int32]duty.Address
+	Members      [][]cluster.OperatorID // by generation; a stop has none
+	Tenures      []survey.Tenure        // of the generations that have begun, oldest first
 }
 
 func (v *Validator) customer(term int32) string {

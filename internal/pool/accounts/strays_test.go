@@ -2,8 +2,10 @@ package accounts
 
 import (
 	"errors"
+	"fmt"
 	"math/big"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -67,6 +69,28 @@ func TestABlocksValueComesOffThePayoutOfWhoeverHasGotIt(t *testing.T) {
 		}
 		if !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: the customers are due %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestNothingIsPaidOnAGuessAboutAnAccountThatThePoolHasLeft(t *testing.T) {
+	kept, next := duty.Address{1}, duty.Address{2}
+	roll, span := rollWith([]duty.Address{kept, next, next}, []duty.Address{kept, kept, kept}), Span{28, 28}
+	var booked, total sums
+	if err := errors.Join(
+		booked.at(0, 0, 0).Figures.addPayload(&income.Proposal{Source: income.Local, FeeRecipient: kept, Wei: big.NewInt(7e9)}),
+		total.addSheet(booked.sheet(manifest.Digest{}, span), roll.terms().choose(nil, span.From)),
+	); err != nil {
+		t.Fatal(err)
+	}
+	report := &Report{Span: span, sums: &total, roll: roll}
+	if _, err := report.Payouts(Fees{}); !strings.Contains(fmt.Sprint(err), kept.String()) {
+		t.Errorf("with no word on its owner: %v", err)
+	}
+	for want, owners := range map[int64]Owners{7: {Pools: []duty.Address{kept}}, 0: {Customers: []duty.Address{kept}}} {
+		report.Owners = owners
+		if payouts, err := report.Payouts(Fees{}); err != nil || payouts.Rows[0].Name != "buyer" || payouts.Rows[0].Gwei != want {
+			t.Errorf("with %v: %+v, %v", owners, payouts, err)
 		}
 	}
 }

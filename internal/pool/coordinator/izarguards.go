@@ -66,6 +66,7 @@ func (p *Pool) izarKeyOwners(ctx context.Context, validators []*validator) (map[
 }
 
 // CheckNoSourcesStay refuses to end a target for Izar without its sources, since the fork would exit those with their stake.
+// No keys stands for all that the pool runs.
 func (p *Pool) CheckNoSourcesStay(ctx context.Context, ending []tbls.PublicKey) error {
 	if rules, err := p.presentRules(ctx); err != nil || rules.Name != duty.Heze {
 		return err
@@ -74,7 +75,10 @@ func (p *Pool) CheckNoSourcesStay(ctx context.Context, ending []tbls.PublicKey) 
 		return err
 	}
 	places := placesOf(ending)
-	ends := func(v *validator) bool { _, is := places[v.PublicKey]; return is }
+	ends := func(v *validator) bool {
+		_, isNamed := places[v.PublicKey]
+		return isNamed || len(ending) == 0 && !v.Stopped()
+	}
 	others := filter(p.State().InOrder(), func(v *validator) bool { return (v.HasSeats() || v.Stopped()) && !ends(v) })
 	if len(others) == 0 {
 		return nil

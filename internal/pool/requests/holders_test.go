@@ -22,7 +22,9 @@ func TestNoStakeGoesToAnotherCustomer(t *testing.T) {
 			r.Errorf("after the fork: %v", ether)
 		}
 	})
-	for says, target := range map[string]Validator{"all of the income": {Customer: "acme"}, "cannot tell whose": {CustomerUnread: io.EOF}} {
+	for says, target := range map[string]Validator{
+		"all of the income": {Customer: "acme"}, "cannot tell whose": {CustomerUnread: io.EOF}, "until epoch 50": {CustomerFrom: 50},
+	} {
 		c := compounding(32, 32)
 		c.Stakes[0].Validator = target
 		if _, err := c.Consolidate(c.Stakes[1], c.Stakes[0]); !strings.Contains(fmt.Sprint(err), says) {
@@ -52,7 +54,7 @@ func TestARenewedTargetPassesAStoppedSourceOn(t *testing.T) {
 		r.giveKeys(0, 2)
 		r.register(MostCap)
 		r.send(request.Consolidate(r.name(2), r.name(2), leastFee))
-		r.validators[1].Stopped = true
+		r.validators[0].Customer, r.validators[1].Stopped, r.validators[2].Customer = "acme", true, "acme"
 		r.runTo(6.1)
 		c := r.read()
 		renewal := must(c.Consolidate(c.Stakes[0], c.Stakes[1]))

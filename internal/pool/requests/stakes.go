@@ -39,6 +39,7 @@ type Validator struct {
 
 	// Customer gets all of the validator's income, so no other customer's stake may go into it.
 	Customer       string
+	CustomerFrom   duty.Epoch // until then it is another's
 	CustomerUnread error
 
 	Silent    int  // members that do not answer; a ceremony needs all

@@ -93,6 +93,8 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 	case source.Customer != target.Customer:
 		return Request{}, fmt.Errorf("its customer is %q and the target's %q, who would get all of the income: "+
 			"if that is meant, give both one customer with `splitkey pool settings apply`", source.Customer, target.Customer)
+	case max(source.CustomerFrom, target.CustomerFrom) > c.Epoch+1:
+		return Request{}, fmt.Errorf("it or the target is another customer's until epoch %d: wait until then", max(source.CustomerFrom, target.CustomerFrom))
 	case target.Credentials[0] != deposit.Compounding:
 		return Request{}, fmt.Errorf("the target: %w", errNotCompounding)
 	case source.ArrivingGwei > 0:
