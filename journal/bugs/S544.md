@@ -1,6 +1,6 @@
 # S544: members that cannot read the opening sign on with a halted key
 
-**Status.** Fixed for upgraded members. Holders that stay on v0.2.0 have the cause of [S545](S545.md), which is open.
+**Status.** Fixed for upgraded members that go by the migration's witnesses. Open for the rest, and listed under the [known issues](../../docs/limits.md#known-issues). Holders that stay on v0.2.0 have the cause of [S545](S545.md), which is open.
 
 Case: halted-key-old-members
 
@@ -23,9 +23,14 @@ Only the last option was built.
 | Only a witness that reads the lane gives its word | Two witnesses that upgrade with no node stop the committee |
 | **A lease, and an announcement before the opening** | Chosen. A healthy pool signs through its migration with no execution node at all |
 
+An outside tester then showed that witnesses who get no announcement renew each other's leases, although their nodes show an opening that they cannot fold. Now such an opening ends the lease, if their own guardian has signed it. Any other guardian's must not, or [M162](M162.md) and [X941](X941.md) would stop the pool.
+
+**What is left.** Restored witnesses can end the log before a change of witnesses. The pool knows nothing of the later ones. If those and the holders have no execution node, they see just what they see in a plain outage. Only the second option closes that.
+
 It assumes what the migration does: at most f witnesses lie, lose their files, or run an earlier release. The command of v0.3.0 announces nothing, so the witnesses then need their nodes. A member that no longer serves the pool has no lease, and stops only once its key has lain idle.
 
 **Cost.** In an unmigrated pool, a member stops planning if it has no execution node and also reaches fewer than 2f + 1 witnesses. With no node, a halt of one of its keys stops its other keys of that pool too.
 `pool apply` of an opening needs 2f + 1 witnesses. There is one new step, one file at the witnesses, and two optional fields.
 
-**Test.** `TestAHaltThatTheMembersCannotReadStopsTheirKey`, the two `lease_test.go`, and six mutants `lease-*`. `TestDrawnUpgrades` excuses no such case any more.
+**Test.** `TestAHaltThatTheMembersCannotReadStopsTheirKey`, the two `lease_test.go`, and seven mutants `lease-*`. `TestDrawnUpgrades` excuses no such case any more.
+`TestLaterWitnessesStopAtAnOpeningThatTheyCannotFold` has the later find. Marked as expected to fail: `TestLaterWitnessesWithNoExecutionNodeStopAtAnOpening`. The drawn upgrades change no witnesses.

@@ -77,6 +77,9 @@ func (m branches) steps(s branchState, take func(branchState, label)) {
 	if !s.away {
 		step(func(s *branchState) { s.first.follow(s.successors.on) }, "the witnesses fetch the successors' log")
 	}
+	if s.first.upgraded && !s.opened {
+		step(func(s *branchState) { s.first.follow(s.folder.on) }, "the folder gives the witnesses its log")
+	}
 	if s.opened && s.successors.upgraded && !s.away {
 		step(func(s *branchState) { s.imageSigns = m.noDeadEnd }, "the witnesses start from images that have the old program")
 	}

@@ -18,7 +18,8 @@ var (
 	ListDropped  = declare[None, []manifest.Digest]("list-dropped", maxWithEntries)
 	FetchDropped = declare[manifest.Digest, poollog.Decided]("fetch-dropped", maxWithEntries)
 
-	// OfferOldLog brings the whole old log, page by page from its first entry, to an operator that reports LacksOldLog.
+	// OfferOldLog brings the whole old log, page by page from its first entry, to an operator that reports LacksOldLog,
+	// or before the migration to a witness that is behind.
 	OfferOldLog = declare[[]poollog.Decided, None]("offer-old-log", maxWithEntries)
 
 	// AnnounceOpening has a witness save the guardian's signed opening, before the pool sends it.

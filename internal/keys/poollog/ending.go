@@ -26,7 +26,7 @@ type Ending struct {
 	Endorsement manifest.Signature `codec:"100,dead_end_endorsement"`
 	// Openings has the end of each opening that the operator has read, or that the pool has announced to it.
 	Openings []manifest.Digest `codec:"101,opening_ends"`
-	Halts    bool              `codec:"102,halts"` // one of those halts a key of the caller
+	Halts    bool              `codec:"102,halts"` // an opening halts a key of the caller, or may
 	Unknown  codec.Unknown
 }
 

@@ -67,6 +67,8 @@ type Scout struct {
 	// Operators has those of the epilogues and of the admissions, the latest first.
 	Operators []manifest.OperatorRecord
 	DeadEnd   *Decided // nil unless the scout's copy takes it
+	// HasOpening says that the guardian of the scout's copy has signed an opening. No former or named one can cause that.
+	HasOpening bool
 
 	old         Copy
 	hasEpilogue bool
@@ -113,6 +115,7 @@ func (s *Scout) follow(m *mandate.Mandate) {
 	switch {
 	case m == nil:
 	case m.OpenLane != nil:
+		s.HasOpening = s.HasOpening || hasSigned(s.old.Guardian)
 		if guardian, exists := s.old.Claimant(m.OpenLane); exists && hasSigned(guardian) {
 			s.trust(guardian)
 			s.sealers[lane.Ed25519Sealer(m.OpenLane.HotKey.Ed25519)] = true

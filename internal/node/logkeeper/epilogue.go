@@ -41,7 +41,7 @@ func (p *pool) scout(r *readings, list lane.List, fetch func(anchor.Header) ([]b
 			}
 			r.scout.Read(body)
 		}
-		r.scouted, r.deadEnd = list.Prefix(next+1), r.scout.DeadEnd
+		r.scouted, r.deadEnd, r.hasScoutedOpening = list.Prefix(next+1), r.scout.DeadEnd, r.scout.HasOpening
 	}
 }
 
@@ -58,7 +58,7 @@ func (c call) deadEndFor() *poollog.Decided {
 
 // takeOffer answers keyapi.OfferOldLog. It keeps the pages so far for the pool's own goroutine, which judges them.
 func (c call) takeOffer(page []poollog.Decided) (none keyapi.None, _ error) {
-	if !c.brief().lacksOldLog() || len(page) == 0 {
+	if r := c.brief(); r.head.state.Opened && !r.lacksOldLog() || len(page) == 0 {
 		return none, nil
 	}
 	var entries []poollog.Decided

@@ -57,7 +57,9 @@ func (p *pool) followOldLog(ctx context.Context, r *readings) (reload bool) {
 	if others > r.old.witnesses.F() {
 		r.comparedIn = &epoch
 	}
-	p.lease.hear(heard.words, r.old.witnesses, epoch)
+	if !r.hasUnfoldedOpening() {
+		p.lease.hear(heard.words, r.old.witnesses, epoch)
+	}
 	p.oldLogDueAt = time.Now().Add(p.slot() / 2)
 	if heard.done {
 		heard.epoch = epoch

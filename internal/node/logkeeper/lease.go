@@ -46,6 +46,11 @@ func (r *readings) hasYoungOpening() bool {
 	return aged <= 0 || !r.tail[aged-1].Opened
 }
 
+// hasUnfoldedOpening reports whether our guardian has sent an opening that we cannot follow. It may end any key.
+func (r *readings) hasUnfoldedOpening() bool {
+	return r.hasScoutedOpening && (r.head.state.Unexplained() || r.lacksOldLog())
+}
+
 // words counts what the witnesses have said of openings, in one hearing.
 type words struct{ assents, objections int }
 
@@ -128,6 +133,9 @@ func (c call) takeAnnouncement(m mandate.Mandate) (none keyapi.None, _ error) {
 
 // openingsFor returns the ends of the openings that we know of, and whether one halts a key of an operator.
 func (p *pool) openingsFor(r *readings, operator manifest.Key) (ends []manifest.Digest, halts bool) {
+	if r.hasUnfoldedOpening() {
+		return nil, true
+	}
 	state := r.head.state
 	if state.Opened {
 		ends = append(ends, state.OldEnd)

@@ -33,6 +33,8 @@ type readings struct {
 	scout   *poollog.Scout // only the pool's own goroutine uses it
 	scouted lane.List
 	deadEnd *poollog.Decided
+	// hasScoutedOpening is as poollog.Scout.HasOpening.
+	hasScoutedOpening bool
 
 	first *poolstate.State // before any record
 

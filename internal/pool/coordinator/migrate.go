@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -126,6 +127,10 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 			"bring back one operator, or a copy of this folder, from after the last change of witnesses or guardian",
 			poolstate.ErrLaneUsed)
 	}
+	if err := c.catchWitnessesUp(); err != nil {
+		return err
+	}
+	old = c.oldLog
 	c.Progress("asking the members", 0, 1)
 	order, err := old.Opening(ctx, p.folder.Store, c.State().EpochAt(time.Now()), choices)
 	if err := cmp.Or(old.CheckTakeovers(p.folder.Path(), p.guardianFiles), err); err != nil {
@@ -145,6 +150,22 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 		return p.newCommand(ctx).migrateAgain(cost)
 	}
 	return err
+}
+
+// catchWitnessesUp gives the log to witnesses that are behind, and waits for up to two epochs until they have signed its end.
+func (c *command) catchWitnessesUp() (err error) {
+	if c.oldLog.IsEnded() || !c.oldLog.OfferToWitnesses(c.ctx) {
+		return nil
+	}
+	spec := c.Definition().ChainSpec
+	for slots := 0; err == nil && !c.oldLog.IsEnded() && slots < 2*int(spec.SlotsPerEpoch); slots++ {
+		wait.Sleep(c.ctx, time.Duration(spec.SlotMS)*time.Millisecond)
+		err = c.readOldLog(c.ctx, manifest.Digest{}, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return c.read()
 }
 
 // orderWithEpilogue has the guardian sign an order that names a new hot key, and the dead end that this key then sends.

@@ -51,6 +51,25 @@ func (l *OldLog) offerTo(ctx context.Context, id cluster.OperatorID) error {
 	if err != nil || readings.Answer.Problem != keyapi.LacksOldLog {
 		return err
 	}
+	return l.offerOn(conn)
+}
+
+// OfferToWitnesses gives the log to each upgraded witness that is behind, and reports whether any has taken it.
+// Restored witnesses may know nobody else who has it.
+func (l *OldLog) OfferToWitnesses(ctx context.Context) (isTaken bool) {
+	for _, id := range l.State.Witnesses.IDs() {
+		if account := l.Accounts[id]; !account.Upgraded || !l.State.Head().AheadOf(account.Head) {
+			continue
+		}
+		if conn, _, hangUp, err := l.call(ctx, id); err == nil { // or else Opening names that witness
+			isTaken = l.offerOn(conn) == nil || isTaken
+			hangUp()
+		}
+	}
+	return isTaken
+}
+
+func (l *OldLog) offerOn(conn *keyapi.Conn) error {
 	for rest := l.Entries; len(rest) > 0; {
 		count := 0
 		for size := 0; count < len(rest) && size < keyapi.OfferBytes; count++ {

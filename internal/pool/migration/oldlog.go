@@ -1,5 +1,5 @@
 // Package migration reads the log of a pool that witnesses have kept, and says whether the pool's lane may go on from it.
-// It changes nothing at any operator.
+// At the operators, it only brings witnesses up to date, and announces the opening.
 //
 // The operators upgrade in any order. An upgraded witness votes no more, and signs where its log ends. The guardian then
 // opens the lane, in one record with those signatures. The validators sign throughout.

@@ -112,6 +112,12 @@ func (l *OldLog) checkUpgraded(gone []cluster.OperatorID) error {
 	return nil
 }
 
+// IsEnded reports whether 2f+1 witnesses have signed the log's last entry.
+func (l *OldLog) IsEnded() bool {
+	_, err := l.signedEnds()
+	return err == nil
+}
+
 func (l *OldLog) signedEnds() (ends []mandate.SignedEnd, _ error) {
 	var lacking []cluster.OperatorID
 	for _, id := range l.State.Witnesses.IDs() {
