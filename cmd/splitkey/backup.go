@@ -29,6 +29,7 @@ After each change of its shares, the operator's status asks for a backup until t
 FILE is replaced only if it is an earlier backup of this operator: one with a share that keys.vault lacks is kept.
 So is one with an erased share, unless the operator runs, its validators can sign, no peer lacks shares,
 and it is linked to enough of those that have the new ones. The command then fails, and writes FILE.new instead.
+Otherwise the earlier file becomes FILE.old-..., which is yours to destroy.
 "splitkey restore" makes an operator's folder from FILE.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -60,6 +61,10 @@ and it is linked to enough of those that have the new ones. The command then fai
 			}
 			cli.Say(cmd, "Wrote the shares of %s to %s. %s",
 				cli.Counted(copied.Count().Validators, "validator"), args[0], advice)
+			if copied.Kept != "" {
+				cli.Say(cmd, "The earlier backup has erased shares, which still count towards their keys. It is now %s: "+
+					"destroy that once `splitkey pool status` says that every member holds its share.", copied.Kept)
+			}
 			for _, damage := range copied.Damage {
 				cmd.PrintErrf("WARNING: %v\n", damage)
 			}

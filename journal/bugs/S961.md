@@ -1,6 +1,8 @@
 # S961: an import that was seen live elsewhere signed if no running member had that sighting
 
-**Status.** Fixed.
+**Status.** Fixed, but for a sighting after the check's first two epochs whose witnesses are all restored.
+
+Case: late-sighting-is-forgotten
 
 **Found by.** The author of the fix for [S579](S579.md), as what that fix leaves.
 
@@ -8,10 +10,12 @@
 
 **Cause.** A sighting lay only in the members' vaults, and any two quiet epochs passed a check.
 
-**Fix.** The check's first two epochs must be quiet too. A member that missed one reads its rewards from the chain, which no restore changes. If no node has them, the member waits and says so, and `pool import` then orders a second import. Later epochs are not read, since a vote in those may be the committee's own. With every member watching, the check would have passed before them.
+**Fix.** The check's first two epochs must be quiet too. A member that missed one reads its rewards from the chain, which no restore changes. If no node has them, the member waits and says so, and `pool import` then orders a second import.
 
-To wait for every member's word that it has no sighting was weighed. A restored member gives that word falsely, and a dead one never gives it.
+At first later epochs were not read. An outside tester then had nobody watch the first two, and 4 of 4 validators were slashed. Now each later epoch that a member missed must be quiet on the chain too, or else every other member must say that it has no sighting.
 
-**Cost.** One or two requests for rewards after a gap, and one more field in a survey's answer. If at most f members have watched, and the others' nodes have dropped those states, the key waits for an archive node or a second import. Rewards show no vote that earned nothing because no block took it in time: to a member that missed it, that client was down.
+**What is left.** A restored witness says that falsely. Members that are all back from before their check then have the same disks and see the same votes, whether those were the old client's or their own. To refuse both would strand each imported key after a restore from backups that its status called current, unless the owner still has the keystore.
 
-**Test.** `TestASightingCountsWhileItsOnlyWitnessIsDown`, `TestMembersThatHaveAllMissedACheckGoByTheChain`, `TestARestoreOfAllMembersChangesNoVerdictOnAnImport`, and the model's controls `skipsOpening` and `unreadIsQuiet`.
+**Cost.** A request for rewards for each missed epoch, and one more field in a survey's answer. If at most f members have watched, and the others' nodes have dropped those states, the key waits for an archive node or a second import. After a restore of the others from before the check, a silent member holds the key up in the same way. Rewards show no vote that earned nothing because no block took it in time: to a member that missed it, that client was down.
+
+**Test.** `TestASightingCountsWhileItsOnlyWitnessIsDown`, `TestMembersThatHaveAllMissedACheckGoByTheChain`, `TestARestoreOfAllMembersChangesNoVerdictOnAnImport`, and the model's controls `skipsOpening` and `unreadIsQuiet`. The later epochs have `TestALateSightingCountsWhileItsOnlyWitnessIsDown`, and no model. Expected to fail: `TestALateSightingCountsAfterItsOnlyWitnessIsRestored`.

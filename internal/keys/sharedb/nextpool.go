@@ -14,7 +14,7 @@ import (
 
 // Departure is what we keep of a pool that has stopped a key, once another pool has it.
 type Departure struct {
-	Stop        CertifiedShare         `codec:"1,stop"`           // with no share. It stops a former peer that is back from an old disk
+	Stop        CertifiedShare         `codec:"1,stop"`           // or the move by which we left, with no share. It stops a former peer that is back from an old disk
 	Partings    []manifest.Certificate `codec:"2,partings"`       // as the validator had them
 	Former      []manifest.Key         `codec:"3,former_members"` // as the validator had them
 	EndedChecks []manifest.EndedCheck  `codec:"4,ended_checks"`   // as the validator had them
@@ -41,13 +41,16 @@ func (v ValidatorShares) HasLeft(pool manifest.Digest) bool {
 
 // checkMayGoTo fails unless a validator may make way for another pool's sharing of its key.
 func (v ValidatorShares) checkMayGoTo(next *manifest.Sharing) error {
+	// One who has left a key may never hear of its stop, and then knows no less than one who never had it.
+	// Only a first import is held against the logs of our other pools.
+	hasLeft := !v.Held() && next.Generation == 0
 	switch {
-	case !v.Newest().IsStop() || v.Newest().Pool == next.Pool || !next.Imported() || v.HasLeft(next.Pool):
+	case !v.Newest().IsStop() && !hasLeft || v.Newest().Pool == next.Pool || !next.Imported() || v.HasLeft(next.Pool):
 		return errors.New("we serve this key as another validator")
 	case v.Held():
 		return errors.New("another pool's stop of this key has yet to take effect here: try again in an epoch")
 	case v.Izar != nil || v.Newest().OfOldLog: // a takeover could drop a stop of the old log
-		return errors.New("we have served this key for a pool that has stopped it before its migration, or with a leanXMSS key: " +
+		return errors.New("we have served this key for a pool that it left before that pool's migration, or with a leanXMSS key: " +
 			"run `splitkey pool discard`, and choose a committee without us")
 	}
 	return nil
@@ -63,9 +66,9 @@ func (v *ValidatorShares) depart() {
 	}
 }
 
-// AwaitsNextPool reports whether we know a key as stopped, and have a pending share of it from another pool.
+// AwaitsNextPool reports whether a key has left us, and we have a pending share of it from another pool.
 func (c *Contents) AwaitsNextPool(key tbls.PublicKey) bool {
-	if v, known := c.Validators[key]; known && v.Newest().IsStop() {
+	if v, known := c.Validators[key]; known && !v.Held() && v.Newest().Imported() {
 		for _, p := range c.Pending {
 			if p.PublicKey == key && v.checkMayGoTo(&p.Sharing) == nil {
 				return true

@@ -107,6 +107,7 @@ func (o *operator) start() {
 		Trouble: func(error) {}, LookedUp: func(bool) {},
 		Checks: &doppelganger.Checker{
 			ShareDB: db, Node: o.node, MayPass: doppelganger.ByLogs(p.manager.Env), Chain: w.chain, Now: p.Now, Log: noLog,
+			Peers: &p.manager.Syncer().Sightings, Gaps: &p.manager.Syncer().Gaps,
 		},
 	}
 	withdrawals := &sharesync.WithdrawalFollower{

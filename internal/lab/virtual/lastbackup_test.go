@@ -48,7 +48,11 @@ func TestABackupWithErasedSharesIsReplacedOnlyBesideEnoughHolders(t *testing.T) 
 		must(os.Stat(filepath.Join(o.Dir, "backup.new")))
 		startAll(n, 3)
 		n.RunTo(42)
+		old := must(os.ReadFile(filepath.Join(o.Dir, "backup")))
 		must(0, backUp())
+		if kept := must(filepath.Glob(filepath.Join(o.Dir, "backup.old-*"))); len(kept) != 1 || string(must(os.ReadFile(kept[0]))) != string(old) {
+			n.T.Errorf("the old shares are in %v", kept)
+		}
 	})
 }
 

@@ -63,14 +63,16 @@ type subject struct {
 // activity of the validator in it. Observations are not saved, so a restart begins the count again.
 type observation struct {
 	subject
-	askAt     duty.Epoch // from when we next ask whether the validator has duties
-	active    bool       // it has duties. With none, it is quiet wherever its key runs
-	idleUntil duty.Epoch // it had no duties before this epoch
-	began     duty.Epoch // the first epoch that was observed
-	from      duty.Epoch // the first of the quiet epochs in a row
-	until     duty.Epoch // the epoch after the last of them
-	opening   span       // those of the check's first epochs that we do not know as quiet yet
-	warned    bool       // we have said why the check cannot pass
+	askAt      duty.Epoch // from when we next ask whether the validator has duties
+	active     bool       // it has duties. With none, it is quiet wherever its key runs
+	idleUntil  duty.Epoch // it had no duties before this epoch
+	began      duty.Epoch // the first epoch that was observed
+	from       duty.Epoch // the first of the quiet epochs in a row
+	until      duty.Epoch // the epoch after the last of them
+	opening    span       // those of the check's first epochs that we do not know as quiet yet
+	later      duty.Epoch // the first epoch after the opening that we do not know as quiet
+	votedLater bool       // the chain has a vote of that epoch
+	warned     bool       // we have said why the check cannot pass
 }
 
 // mayBeOurOwn reports whether a vote may be our own committee's, from before we began to observe. That happens if the
@@ -91,6 +93,7 @@ func (o observation) quietIn(epoch duty.Epoch) observation {
 	}
 	o.until = max(o.until, epoch+1)
 	o.opening = o.opening.without(span{o.from, o.until})
+	o.later = span{from: o.later}.without(span{o.from, o.until}).from
 	return o
 }
 
@@ -132,7 +135,7 @@ func (c *Checker) Poll(ctx context.Context, now duty.Epoch) error {
 	}
 	c.observations = observations
 	err := errors.Join(c.begin(ctx, inactive), c.readOpenings(ctx), c.observe(ctx))
-	c.Gaps.note(c.observations)
+	c.Gaps.note(c.observations, c.hasGap)
 	return err
 }
 
@@ -153,6 +156,7 @@ func (c *Checker) begin(ctx context.Context, keys []tbls.PublicKey) error {
 			first := max(c.epoch, seen.check.Epoch)
 			seen.active, seen.began, seen.from, seen.until = true, first, first, first
 			seen.opening = openingOf(seen.check, max(min(found[key].Activation, c.epoch), seen.idleUntil))
+			seen.later = max(seen.opening.from, seen.opening.until)
 		} else {
 			seen.idleUntil = c.epoch + 1
 		}
@@ -219,7 +223,7 @@ func (c *Checker) count(key tbls.PublicKey, epoch duty.Epoch, isLive bool) (_ sh
 		seen = seen.quietIn(epoch)
 	}
 	if v, known := c.ShareDB.Contents().Validators[key]; known && seen.isLongQuiet() {
-		err := cmp.Or(c.MayPass.check(v.Current()), seen.checkAgainst(c.Peers.of(v.Current())), seen.checkOpening())
+		err := cmp.Or(c.MayPass.check(v.Current()), seen.checkAgainst(c.Peers.of(v.Current())), seen.checkOpening(), c.checkLater(seen, v.Current()))
 		reached = err == nil
 		if err != nil && !seen.warned {
 			seen.warned = true

@@ -15,6 +15,9 @@ import (
 // A check passes only if its first epochs, the opening, were quiet. A vote in those gets the import refused, and the owner
 // may then leave the old client running. Every member that saw the vote can be down or restored, but the chain remembers it.
 // So a member that has missed an epoch of the opening reads that epoch's rewards, and waits if no node has them.
+//
+// If nobody has watched the opening, a member can refuse the key later. But a later vote on the chain may also be our own
+// committee's, from before a restore. So those epochs must be quiet too, or else every other member must deny a sighting.
 
 // span is the epochs from one up to, but not including, another.
 type span struct{ from, until duty.Epoch }
@@ -45,11 +48,33 @@ func (o observation) checkOpening() error {
 		"add one that keeps old states, or have its pool import it again", o.opening.from)
 }
 
-// readOpenings asks for the first missed epoch of each opening, once that is too old for a liveness request.
+func (c *Checker) checkLater(o observation, imported *sharedb.CertifiedShare) error {
+	if o.later >= o.from || c.Peers.allDenyAfter(imported, o.from) {
+		return nil
+	}
+	return fmt.Errorf("we have missed epoch %d of its check, in which a member that is silent now may have seen it live: "+
+		"bring that member back, or have its pool import it again", o.later)
+}
+
+// hasGap reports whether a check waits for an epoch that we have missed. The peers get an epoch more for their word.
+func (c *Checker) hasGap(key tbls.PublicKey, o observation) bool {
+	v, known := c.ShareDB.Contents().Validators[key]
+	return known && o.isLongQuiet() && (!o.opening.isEmpty() || o.until-o.from > sharedb.DoppelgangerEpochs && c.checkLater(o, v.Current()) != nil)
+}
+
+// nextToRead returns the first epoch of which only the chain can tell us.
+func (o observation) nextToRead() (_ duty.Epoch, exists bool) {
+	if !o.opening.isEmpty() {
+		return o.opening.from, true
+	}
+	return o.later, o.later < o.from && !o.votedLater
+}
+
+// readOpenings asks for the first missed epoch of each check, once that is too old for a liveness request.
 func (c *Checker) readOpenings(ctx context.Context) error {
 	missed := map[duty.Epoch]map[duty.ValidatorIndex]tbls.PublicKey{}
 	for key, seen := range c.observations {
-		if epoch := seen.opening.from; !seen.opening.isEmpty() && epoch+1 < c.epoch {
+		if epoch, exists := seen.nextToRead(); exists && epoch+1 < c.epoch {
 			if missed[epoch] == nil {
 				missed[epoch] = map[duty.ValidatorIndex]tbls.PublicKey{}
 			}
@@ -72,6 +97,10 @@ func (c *Checker) readOpenings(ctx context.Context) error {
 			case !asked:
 			case reward.Source < 0 && reward.Target < 0: // without finality a vote earns zero
 				seen.opening = seen.opening.without(span{epoch, epoch + 1})
+				seen.later = max(seen.later, epoch+1)
+				c.observations[key] = seen
+			case seen.opening.isEmpty():
+				seen.votedLater = true
 				c.observations[key] = seen
 			default:
 				verdicts[key] = seen.liveIn(epoch)
@@ -81,7 +110,7 @@ func (c *Checker) readOpenings(ctx context.Context) error {
 	return c.conclude(ctx, verdicts)
 }
 
-// Gaps has the keys that have been quiet for long enough, and wait because we know nothing of an epoch of their opening.
+// Gaps has the keys that have been quiet for long enough, and wait because of an epoch that we have missed.
 // The zero value is ready, and is safe for concurrent use.
 type Gaps struct {
 	mu   sync.Mutex
@@ -103,7 +132,7 @@ func (g *Gaps) Count() int {
 	return len(g.keys)
 }
 
-func (g *Gaps) note(observations map[tbls.PublicKey]observation) {
+func (g *Gaps) note(observations map[tbls.PublicKey]observation, hasGap func(tbls.PublicKey, observation) bool) {
 	if g == nil {
 		return
 	}
@@ -111,7 +140,7 @@ func (g *Gaps) note(observations map[tbls.PublicKey]observation) {
 	defer g.mu.Unlock()
 	g.keys = map[tbls.PublicKey]sharedb.DoppelgangerCheck{}
 	for key, seen := range observations {
-		if seen.isLongQuiet() && !seen.opening.isEmpty() {
+		if hasGap(key, seen) {
 			g.keys[key] = seen.check
 		}
 	}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
 func TestASightingCountsWhileItsOnlyWitnessIsDown(t *testing.T) {
@@ -42,4 +44,41 @@ func TestMembersThatHaveAllMissedACheckGoByTheChain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// afterALateSighting has nobody watch the check's first epochs, which are quiet. The key votes in epoch 17, and member 4 may
+// see that. The other three come back later.
+func afterALateSighting(t *testing.T, isSeen bool, fourth func(p *pool, before *memdisk.Disk)) {
+	inWorld(t, func(p *pool) {
+		d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
+		for _, m := range p.op {
+			m.archive, m.liveIn[17] = true, true
+		}
+		before := p.op[4].disk.Clone()
+		p.stop(1, 2, 3)
+		if p.until(16); isSeen {
+			p.listenUntil(18, 4)
+		}
+		p.until(19)
+		fourth(p, before)
+		p.restart(1, 2, 3)
+		if p.listenUntil(28, 1, 2, 3); p.op[1].signs(d) && isSeen {
+			p.Error("member 1 signs for a key that was seen live")
+		} else if !p.op[1].signs(d) && !isSeen {
+			p.Error("member 1 does not sign, although all deny a sighting")
+		}
+	})
+}
+
+func TestALateSightingCountsWhileItsOnlyWitnessIsDown(t *testing.T) {
+	afterALateSighting(t, true, func(p *pool, _ *memdisk.Disk) { p.stop(4) })
+}
+
+func TestALateVoteIsOurOwnIfEveryMemberDeniesASighting(t *testing.T) {
+	afterALateSighting(t, false, func(*pool, *memdisk.Disk) {})
+}
+
+func TestALateSightingCountsAfterItsOnlyWitnessIsRestored(t *testing.T) {
+	known.Bug(t, "S961", `member 1 signs for a key that was seen live`)
+	afterALateSighting(t, true, func(p *pool, before *memdisk.Disk) { p.op[4].restore(before) })
 }

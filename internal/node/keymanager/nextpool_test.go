@@ -68,3 +68,18 @@ func TestAMemberInTheNextPoolStillStopsAFormerPeer(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaverTakesAKeyOfWhoseStopItNeverHeard(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		other, old := p.newPool("other", p.op[1], p.op[5], p.op[6], p.op[7]), p.imported()
+		next := p.reshare(old, 2, 3, 4, 5)
+		p.listenUntil(next.first+1, 1)
+		session := other.orderImport(old.whole, 1, 5, 6, 7)
+		p.refused("imported into the pool", refusal(other.tryDeal(session, old.whole)))
+
+		sharing := old.Sharing
+		sharing.ValidatorParameters = session.ValidatorParameters
+		p.ok(p.op[1].stored().CheckFits(&sharing))
+		p.refused("as another validator", p.op[5].stored().CheckFits(&sharing))
+	})
+}

@@ -14,3 +14,13 @@ func TestAPeerThatLacksSharesMayMeanALostThreshold(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatCannotTellWhatItLacksShowsNoShares(t *testing.T) {
+	for _, isSound := range []bool{false, true} {
+		profile := new(profiles.Profile)
+		profile.Sound = isSound
+		if got := (Overview{Peers: []Peer{{ID: 2, Linked: true, Profile: profile}}}).ShowsSharesAt(2); got != isSound {
+			t.Errorf("a peer that is sound (%v) counts as a holder: %v", isSound, got)
+		}
+	}
+}

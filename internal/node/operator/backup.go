@@ -31,6 +31,8 @@ type Backup struct {
 	Unnoted error
 	// Damage says of each pool's definition that does not load what the copy has in its place.
 	Damage []error
+	// Kept is where the earlier backup lies now, if that has erased shares.
+	Kept string
 }
 
 // BackUp copies an operator's vault and settings to a file, opens that copy, and notes what it holds.
@@ -39,11 +41,11 @@ type Backup struct {
 // It replaces no file that has an erased share. Other members may have lost the newest shares, and only older ones can
 // then bring the key back.
 func BackUp(dir, path string, password vault.Password) (Backup, error) {
-	return BackUpBeside(dir, path, password, func(cluster.OperatorID) bool { return false })
+	return BackUpBeside(dir, path, password, nobody)
 }
 
 // BackUpBeside is BackUp with a running operator's word on which peers have their shares, by local id.
-// It also replaces a file with erased shares, if 2f+1 members have the newest of each such key.
+// It also replaces a file with erased shares, if 2f+1 members have the newest of each such key, and keeps a copy of it.
 func BackUpBeside(dir, path string, password vault.Password, hasShares func(cluster.OperatorID) bool) (Backup, error) {
 	backup, err := backUpTo(dir, path, password, hasShares)
 	// The newest shares need their backup most of all while the older ones may be needed.
@@ -83,6 +85,10 @@ func backUpTo(dir, path string, password vault.Password, hasShares func(cluster.
 	if err != nil {
 		return Backup{}, err
 	}
+	kept, err := keepIfErased(path, earlier, db.Contents())
+	if err != nil {
+		return Backup{}, err
+	}
 	if err := disk.Save(path, sealed); err != nil {
 		return Backup{}, err
 	}
@@ -90,7 +96,7 @@ func backUpTo(dir, path string, password vault.Password, hasShares func(cluster.
 	if err != nil {
 		return Backup{}, fmt.Errorf("the copy cannot be read back: %w", err)
 	}
-	backup := Backup{Contents: copied, Unnoted: NoteBackup(dir, copied), Damage: damage}
+	backup := Backup{Contents: copied, Unnoted: NoteBackup(dir, copied), Damage: damage, Kept: kept}
 	// This look comes after the note, since ChangePassword removes the note after its change.
 	if hasAnotherPassword(original, before, password) {
 		backup.Unnoted = errors.Join(errors.New("the vault has got another password meanwhile"), forgetBackup(dir))
@@ -100,6 +106,23 @@ func backUpTo(dir, path string, password vault.Password, hasShares func(cluster.
 	}
 	return backup, nil
 }
+
+// keepIfErased copies a backup that is about to be replaced, if it has erased shares. No peer's word is good enough to
+// destroy what may be the last threshold of a key, so that is left to a person.
+func keepIfErased(path string, earlier, present *sharedb.Contents) (kept string, _ error) {
+	if !present.MayNeedErased(earlier, nobody) {
+		return "", nil
+	}
+	sealed, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	fingerprint := earlier.Fingerprint()
+	kept = fmt.Sprintf("%s.old-%x", path, fingerprint[:4])
+	return kept, disk.Save(kept, sealed)
+}
+
+func nobody(cluster.OperatorID) bool { return false }
 
 func storedLogs(dir string, contents *sharedb.Contents) map[manifest.Digest]sharedb.Log {
 	logs := map[manifest.Digest]sharedb.Log{}

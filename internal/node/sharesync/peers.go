@@ -113,8 +113,11 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 			from, about := c.Peers[event.from].Identity, doppelganger.Verdict{Key: count.Key, On: count.Import}
 			if !count.DoppelgangerChecking {
 				y.verdicts.Count(from, about)
-			} else if count.LiveBefore > 0 {
+			}
+			if count.LiveBefore > 0 {
 				y.Sightings.Note(c, from, about, count.LiveBefore-1)
+			} else if v, known := c.Validators[count.Key]; known && v.IsChecking() {
+				y.Sightings.NoteNone(c, from, about, y.Present().Epoch)
 			}
 		}
 	}

@@ -56,7 +56,7 @@ const AboutBlockedChecks = "The check needs liveness requests, which their beaco
 	"An imported key signs only once f+1 of its members have run the check. " +
 	"Ask those operators to " + beacon.LivenessAdvice + ". No new import is needed. " +
 	"But members that have missed the check's first two epochs need a node that still has those epochs' rewards: " +
-	"without one, import the keys again."
+	"without one, import the keys again. After later epochs, they may need every other member's word too."
 
 // What the chain says.
 var (
