@@ -10,7 +10,7 @@ Case: discarded-batch-is-ordered-again
 
 **Cause.** The fix of [W672](W672.md) orders again what the log has dropped. A discard of such keys takes no mandate, and left no trace.
 
-**Fix.** A discard notes the log's length among the folder's orders, in its own file and in the store. Each key that was dropped by then is given up. A folder that shares neither does not learn of it, so discard in the folder that ordered the batch.
+**Fix.** A discard ends their order in the [book of orders](../decisions/standing-orders.md).
 
 **Cost.** None.
 

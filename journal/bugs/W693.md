@@ -10,7 +10,7 @@ Case: waiting-job-undoes-a-discard
 
 **Cause.** A job now frees the folder while it waits, and each try orders what the log lacks.
 
-**Fix.** A later try fails if the folder or its store has noted a discard since the first. A discard in a folder with another store, or before a restart of the service, is not seen.
+**Fix.** A discard ends the job's order in the [book of orders](../decisions/standing-orders.md), and a later try then fails. [W1241](W1241.md) says what the first fix missed.
 
 **Cost.** None.
 

@@ -10,8 +10,8 @@ Case: repeated-create-seats-a-left-out-operator
 
 **Cause.** The stored plan did not keep those operators.
 
-**Fix.** It keeps them, and each exchange by `pool create` excludes them. The list ends with the plan: after a later plan, a barred or retired member of an earlier batch can make way for any operator.
+**Fix.** The plan's entry in the [book of orders](../decisions/standing-orders.md) keeps them until its keys are made, also after a later plan. `pool create`, `pool bar` and `pool replace` give them no seat of those keys.
 
-**Cost.** One more field in the plan.
+**Cost.** If only such an operator could take an unmade key's seat, `pool replace` asks for a discard first.
 
-**Test.** `TestARepeatedCreateSeatsNobodyThatThePlanLeavesOut`, `TestAChangedLabelSeatsNobodyThatThePlanLeavesOut`.
+**Test.** `TestARepeatedCreateSeatsNobodyThatThePlanLeavesOut`, `TestAChangedLabelSeatsNobodyThatThePlanLeavesOut`, `TestAnOperatorStaysLeftOutOfABatchAfterALaterPlan`, `TestNoBarOrReplacementSeatsAnOperatorThatThePlanLeavesOut`.

@@ -32,7 +32,7 @@ type File struct {
 	Notices []Sealed `codec:"4,sealed_notices"`
 	// Exits says what becomes of signed exits. It is nil for other orders, and in a draft of v0.3.0.
 	Exits *ExitUse `codec:"100,exits"`
-	// Discarded has a validator id of each plan that `pool discard` gives up along with the mandates, or else a zero.
+	// Discarded has the ID of each order of a plan or a job that `pool discard` gives up along with the mandates.
 	Discarded []manifest.Digest `codec:"101,discarded_plans"`
 	// RevokesSome says that a revocation is meant to leave other delegations in force.
 	RevokesSome bool `codec:"102,revokes_some"`

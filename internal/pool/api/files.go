@@ -30,6 +30,8 @@ type storedJob struct {
 	Kind    Kind           `codec:"3,kind"`            // `create` or `exit`
 	Request []byte         `codec:"4,request"`         // the JSON body, in one form
 	Created mandate.Moment `codec:"5,created"`         // in Unix milliseconds
+	// Repeated is when a request last queued it again, after a failure, or zero.
+	Repeated mandate.Moment `codec:"100,repeated"`
 
 	Ended   mandate.Moment   `codec:"6,ended"`   // zero while it is queued or runs
 	Problem *Problem         `codec:"7,problem"` // why it has failed

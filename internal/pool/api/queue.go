@@ -129,6 +129,7 @@ func (q *Queue) submit(name string, kind Kind, request []byte) (Job, error) {
 	}
 	queued := storedJob{Name: name, Number: 1, Kind: kind, Request: request, Created: mandate.MomentOf(time.Now())}
 	if job != nil {
+		queued.Repeated = max(queued.Created, job.Created+1, job.Repeated+1) // it names the order, so it must differ
 		queued.Number, queued.Created = job.Number, job.Created
 	} else if len(q.inOrder) > 0 {
 		queued.Number += q.inOrder[len(q.inOrder)-1].Number
@@ -212,7 +213,8 @@ func (q *Queue) list(state State, offset, limit int) Jobs {
 
 // Order is what a job asks for. Exactly one of its requests is set.
 type Order struct {
-	Name   string // the idempotency key
+	Name   string         // the idempotency key
+	Asked  mandate.Moment // when a request last queued the job
 	Create *CreateRequest
 	Exit   *ExitRequest
 }
@@ -275,7 +277,7 @@ func (q *Queue) end(ended storedJob) {
 }
 
 func (q *Queue) carryOut(ctx context.Context, job storedJob, work Work) storedJob {
-	order := Order{Name: job.Name}
+	order := Order{Name: job.Name, Asked: max(job.Created, job.Repeated)}
 	err := json.Unmarshal(job.Request, map[Kind]any{Create: &order.Create, Exit: &order.Exit}[job.Kind])
 	var result any
 	if err == nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/pool/dashboard"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -55,6 +56,7 @@ type service struct {
 	stop    func()
 	ends    chan error
 	begun   []string // the idempotency keys of the jobs
+	asked   []mandate.Moment
 }
 
 func withService(t *testing.T, test func(*service)) {
@@ -101,7 +103,7 @@ func (s *service) restart() {
 var theExit = deposits.Exit{Signature: tbls.Signature{0xab, 0xcd, 0xef, 0xab, 0xcd, 0xef}}
 
 func (s *service) work(ctx context.Context, order Order, progress func(string)) (_ any, keys []tbls.PublicKey, err error) {
-	s.begun = append(s.begun, order.Name)
+	s.begun, s.asked = append(s.begun, order.Name), append(s.asked, order.Asked)
 	progress("working")
 	select {
 	case err = <-s.ends:

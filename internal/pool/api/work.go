@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -29,9 +30,8 @@ type Worker struct {
 
 // Do is a Work. While the chain does not finalise, a job waits with the folder closed, and then goes on from the log.
 func (w Worker) Do(ctx context.Context, order Order, progress func(string)) (any, []tbls.PublicKey, error) {
-	var pausedAt uint64
 	for {
-		result, keys, err := w.try(ctx, order, &pausedAt, progress)
+		result, keys, err := w.try(ctx, order, progress)
 		if !errors.Is(err, sender.ErrNoFinality) {
 			return result, keys, err
 		}
@@ -45,8 +45,7 @@ func (w Worker) Do(ctx context.Context, order Order, progress func(string)) (any
 // stallPause is the time between two tries of a job that waits for finality.
 const stallPause = time.Minute
 
-// try keeps pausedAt for the next try: see coordinator.Request.
-func (w Worker) try(ctx context.Context, order Order, pausedAt *uint64, progress func(string)) (_ any, _ []tbls.PublicKey, err error) {
+func (w Worker) try(ctx context.Context, order Order, progress func(string)) (_ any, _ []tbls.PublicKey, err error) {
 	progress("waiting for the auto-replacer")
 	if err := w.Turns.Take(ctx); err != nil {
 		return nil, nil, err
@@ -67,14 +66,13 @@ func (w Worker) try(ctx context.Context, order Order, pausedAt *uint64, progress
 	p.Unattended = true
 	p.Progress = func(step string, _, _ int) { progress(step) }
 	if order.Create != nil {
-		defer func() { *pausedAt = cmp.Or(*pausedAt, p.State().Records) }()
-		return create(ctx, p, order.Name, order.Create, *pausedAt)
+		return create(ctx, p, order.Name, order.Create, order.Asked)
 	}
 	return w.exit(ctx, p, order.Exit)
 }
 
-func create(ctx context.Context, p *coordinator.Pool, name string, r *CreateRequest, pausedAt uint64) (_ any, keys []tbls.PublicKey, _ error) {
-	request := coordinator.Request{Name: name, Count: r.Count, Size: r.Size, PausedAt: pausedAt}
+func create(ctx context.Context, p *coordinator.Pool, name string, r *CreateRequest, asked mandate.Moment) (_ any, keys []tbls.PublicKey, _ error) {
+	request := coordinator.Request{Name: name, Count: r.Count, Size: r.Size, Asked: asked}
 	request.Compounding, request.Gwei, request.Graffiti, request.Customer = r.Compounding, r.Gwei, r.Graffiti, r.Customer
 	if r.Withdrawal != nil {
 		request.Withdrawal = *r.Withdrawal

@@ -28,11 +28,8 @@ func (p *Pool) Apply(ctx context.Context, signed *mandatefile.File) error {
 	if errors.Is(err, poolstate.ErrStale) { // another run may just have sent the same file
 		err = c.enactRest(signed)
 	}
-	if err == nil && len(signed.Discarded) > 0 && len(c.enacted) > 0 {
-		err = c.noteDiscard()
-	}
 	if err == nil {
-		err = c.dropPlansOf(signed.Discarded)
+		err = c.endOrders(signed.Discarded)
 	}
 	if err := c.complete(signed.Mandates, err); err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -30,8 +29,7 @@ type NewValidator struct {
 	Foreign bool `json:"-"`
 
 	terms     mandate.Create // with no keys
-	isDropped bool           // the log has closed its move with no order to do so, and it must be ordered again
-	isGivenUp bool           // by `pool discard`
+	isGivenUp bool           // by `pool discard`; or the log has dropped it, and no order stands for it
 }
 
 // Batch returns the validators of a named batch, whether they are planned, mandated or made.
@@ -77,11 +75,7 @@ func (p *Pool) wholeBatch(name string) ([]NewValidator, error) {
 		isListed[v.ID] = true
 	}
 	isMissing := func(id manifest.Digest) bool { return !isListed[id] && planner.InBatch(p.State().Pool, name, id) }
-	records, err := p.log.Records(p.State())
-	if err != nil || !slices.ContainsFunc(records, func(r lane.Record) bool { // this spares most calls a fold of the log
-		entry, err := poolstate.ReadEntry(p.State().Lane, r.Body)
-		return err == nil && slices.ContainsFunc(newKeysIn(entry), func(key mandate.NewKey) bool { return isMissing(key.ValidatorID) })
-	}) {
+	if was, err := p.wasEverOrdered(isMissing); !was {
 		return batch, err
 	}
 	ordered, err := p.everOrdered(name)
@@ -91,7 +85,7 @@ func (p *Pool) wholeBatch(name string) ([]NewValidator, error) {
 // everOrdered returns a batch's validators as their last mandates have them. A name is free again once the log has none
 // of its validators, so the mandates from before that do not count.
 func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
-	notes, err := p.notes()
+	orders, err := p.folder.Orders()
 	if err != nil {
 		return nil, err
 	}
@@ -100,17 +94,9 @@ func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		if notes.Ordered(discardAfter(event.After.Records)) {
-			for i, v := range all {
-				if event.After.Validator(v.ID) == nil {
-					all[i].isDropped, all[i].isGivenUp = false, true
-				}
-			}
-		}
 		if event.Void != nil {
 			continue
 		}
-		m := cmp.Or(event.Entry.Mandate, new(mandate.Mandate))
 		for _, key := range newKeysIn(event.Entry) {
 			if !planner.InBatch(p.State().Pool, name, key.ValidatorID) {
 				continue
@@ -118,15 +104,10 @@ func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
 			if _, isKnown := places[key.ValidatorID]; !isKnown {
 				places[key.ValidatorID], all = len(all), append(all, NewValidator{})
 			}
-			all[places[key.ValidatorID]] = NewValidator{
-				ID: key.ValidatorID, Members: key.Members, terms: *m.Create, isDropped: true,
-				Foreign: event.After.Validator(key.ValidatorID).ByDelegate() && !p.hasOrdered(key, *m.Create),
-			}
-		}
-		for _, id := range m.Withdraw {
-			if at, isKnown := places[id]; isKnown && !slices.ContainsFunc(all[at].Members, event.After.Placement.Barred) { // see planner.Bars
-				all[at].isDropped, all[at].isGivenUp = false, true
-			}
+			one := NewValidator{ID: key.ValidatorID, Members: key.Members, terms: *event.Entry.Mandate.Create}
+			one.Foreign = event.After.Validator(one.ID).ByDelegate() && !p.hasOrdered(key, one.terms)
+			one.isGivenUp = !one.Foreign && orders.For(one.ID) == nil
+			all[places[one.ID]] = one
 		}
 		if !slices.ContainsFunc(all, func(v NewValidator) bool { return event.After.Validator(v.ID) != nil }) {
 			all = nil
@@ -145,7 +126,8 @@ func newKeysIn(entry *poolstate.Entry) []mandate.NewKey {
 
 func checkNoneGivenUp(name string, batch []NewValidator) error {
 	if count := len(filter(batch, func(v NewValidator) bool { return v.isGivenUp })); count > 0 {
-		return fmt.Errorf("`splitkey pool discard` has given up %d of the %d validators of the batch %q: %w", count, len(batch), name, ErrGivenUp)
+		return fmt.Errorf("`splitkey pool discard` has given up %d of the %d validators of the batch %q, "+
+			"or the log has dropped them and this folder has no order for them: %w", count, len(batch), name, ErrGivenUp)
 	}
 	return nil
 }
@@ -252,7 +234,7 @@ func (p *Pool) CreateBatch(ctx context.Context, name string) (made MadeBatch, ou
 	if err := c.read(); err != nil {
 		return made, nil, err
 	}
-	if err := c.dropDiscardedPlan(); err != nil {
+	if err := c.reviewOrders(); err != nil {
 		return made, nil, err
 	}
 	batch, err := p.wholeBatch(name)

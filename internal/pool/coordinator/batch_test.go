@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -118,7 +119,7 @@ func TestABatchKeepsItsSizeThroughAReplacement(t *testing.T) {
 				if name == "" {
 					w.done(w.pool.Create(w.Context()))
 				} else {
-					w.ok(w.pool.Folder().DropPlan()) // as v0.3.0 did
+					w.ok(w.pool.Folder().DropPlan()) // as a later plan does
 					w.equal("new", must(w.planBatch(name, 3)), false)
 					w.createBatch(name, 3)
 				}
@@ -297,9 +298,8 @@ func TestAnotherFoldersDiscardEndsAnInterruptedPlan(t *testing.T) {
 func TestADiscardEndsAPausedJob(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		w.delegate(delegation(9, 0))
-		job := coordinator.Request{Name: "job", Count: 2}
+		job := coordinator.Request{Name: "job", Count: 2, Asked: mandate.MomentOf(time.Now())}
 		w.cutAt("open", nil, func() { _ = lastError(w.pool.CreateOnce(w.Context(), job)) })
-		job.PausedAt = w.pool.State().Records
 		w.reopen()
 		must(w.pool.Discard(w.Context()))
 		w.sendGuardianAway()

@@ -140,7 +140,7 @@ func (c *command) begin(needed ...ripeChoice) error {
 	}
 	c.shareCustomers()
 	c.keepOrders()
-	if err := c.dropDiscardedPlan(); err != nil {
+	if err := c.reviewOrders(); err != nil {
 		return err
 	}
 	// What waits stays in the status, and a command that needs it says so. Only a file for a wallet cannot be passed over.
@@ -244,9 +244,10 @@ func (c *command) planner() planner.Pool {
 	state := c.State()
 	pool := planner.Pool{
 		Log: state, Operators: c.roster(), Keys: c.keys, Funded: c.funded, IzarKeys: c.izarCertificates,
-		Planned:  filter(c.planned, func(key mandate.NewKey) bool { return state.Validator(key.ValidatorID) == nil }),
-		Excluded: slices.Concat(c.options.LeftOut, c.links.CutOff()),
-		Failing:  slices.Collect(maps.Keys(c.silent)),
+		Planned:   filter(c.planned, func(key mandate.NewKey) bool { return state.Validator(key.ValidatorID) == nil }),
+		Excluded:  slices.Concat(c.options.LeftOut, c.links.CutOff()),
+		LeftOutOf: c.leftOutOf,
+		Failing:   slices.Collect(maps.Keys(c.silent)),
 	}
 	for id, record := range state.Operators {
 		if c.folder.IsCheat(record.Identity) {

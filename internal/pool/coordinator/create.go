@@ -77,10 +77,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 	if err := p.noteCustomer(options.Customer, validatorIDs); err != nil {
 		return err
 	}
-	if err := p.folder.SavePlan(order, len(options.Committee) > 0, p.options.LeftOut...); err != nil {
-		return err
-	}
-	return p.folder.NotePlanStands(p.State().LastMandate)
+	return p.folder.SavePlan(order, folder.Order{After: p.State().LastMandate, Exchangeable: len(options.Committee) == 0, LeftOut: p.options.LeftOut})
 }
 
 // EarlierDeposits returns the path of the latest file of deposits from before the last command, or "".
@@ -129,7 +126,7 @@ func (c *command) carryOut(plan mandate.Create) (*report.Outcome, error) {
 // orderPlan has the guardian mandate what the log lacks of a plan. If the guardian signs, the keys that have their mandates
 // and no shares also get others in the place of members that no longer fit. The log lets no delegated key do that.
 func (c *command) orderPlan(terms mandate.Create) error {
-	named, leftOut, err := c.folder.PlanSeating(terms.Keys)
+	named, err := c.areNamed(terms.Keys)
 	if err != nil {
 		return err
 	}
@@ -146,14 +143,14 @@ func (c *command) orderPlan(terms mandate.Create) error {
 	}
 	c.callMembers(mandated)
 	return c.orderSeats(func() ([]mandate.Order, error) {
-		pool := c.planner().Excluding(leftOut...)
+		pool := c.planner()
 		if d := c.usableDelegation(); d != nil {
 			pool = pool.Only(slices.Concat(d.Operators, slices.Concat(committees...)))
 			pool.Unread = true
 		}
 		order, err := pool.Create(terms, named)
 		if err != nil { // the guardian may seat whom the delegated key may not
-			order, err = c.planner().Excluding(leftOut...).Create(terms, named)
+			order, err = c.planner().Create(terms, named)
 		}
 		orders := c.withBars(order)
 		if err == nil && (c.HasQuorum() || c.ForGuardian) {
@@ -222,7 +219,10 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	planned := c.planner().Planned
+	standing, unlogged, err := c.standingOrders()
+	if err != nil {
+		return 0, err
+	}
 	err = c.orderForGood(func() ([]mandate.Order, error) {
 		open := filter(c.State().InOrder(), func(v *validator) bool { return v.Open != nil })
 		givenUp := filter(c.current(lost), func(v *validator) bool { return !v.GivenUp })
@@ -230,18 +230,12 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 		return []mandate.Order{{Withdraw: validatorIDsOf(open)}, {GiveUp: validatorIDsOf(givenUp)}}, nil
 	})
 	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
-		unsigned.File.Discarded = make([]manifest.Digest, 1)
-		if len(planned) > 0 {
-			unsigned.File.Discarded[0] = planned[0].ValidatorID
-		}
-	}
-	if err == nil {
-		err = c.noteDiscard()
+		unsigned.File.Discarded = standing
 	}
 	if err != nil {
 		return 0, err
 	}
-	return len(planned) + count, p.folder.DropPlan()
+	return unlogged + count, c.endOrders(standing)
 }
 
 // lostKeys returns the validator ids of those of some validators that may be given up.

@@ -177,7 +177,7 @@ func TestWhatAThiefOfTheDelegatedKeyOrdersGetsNoDeposit(t *testing.T) {
 		w.plan(four)
 		taken := must(w.pool.Folder().Plan())
 		taken.Keys[0].Members = friends
-		w.ok(thief.Folder().SavePlan(taken, false))
+		w.ok(thief.Folder().SavePlan(taken, folder.Order{Exchangeable: true}))
 		w.cutAt("open", nil, func() { _, _ = thief.Create(ctx) })
 		w.refused("from another folder", errorOf(w.pool.Create(ctx)))
 		w.done(w.pool.Resume(ctx))
@@ -205,7 +205,7 @@ func TestAThiefThatOvertakesOurCreationGetsNoDeposit(t *testing.T) {
 		w.refused("never sent.json", errorOf(w.pool.Create(w.Context())))
 		w.pool.Payment.ExportTo = ""
 		seen.Keys[0].Members = []id{2, 3, 4, 5}
-		w.ok(thief.Folder().SavePlan(seen, false))
+		w.ok(thief.Folder().SavePlan(seen, folder.Order{Exchangeable: true}))
 		w.done(thief.Create(w.Context()))
 		w.refused("from another folder", errorOf(w.pool.Create(w.Context())))
 		if _, err := os.Stat(w.path("pool", folder.DepositsDir)); err == nil {

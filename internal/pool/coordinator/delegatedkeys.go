@@ -167,8 +167,8 @@ type Request struct {
 	Count int
 	Size  int // of the committees; zero for the least that the delegation allows
 	planner.ValidatorOptions
-	// PausedAt is the log's length when a try of the same job gave the folder up, or zero. A discard since then ends the job.
-	PausedAt uint64
+	// Asked is when the client last sent the request, or zero for now. A discard since then ends the job.
+	Asked mandate.Moment
 }
 
 // text has all that a request asks for. The notes of orders cover it, so that a name that is used again with other terms
@@ -234,10 +234,10 @@ func (c *command) planRequested(r Request, ids []manifest.Digest) ([]mandate.Ord
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	if err := c.checkNoDiscardSince(r.PausedAt); err != nil {
-		return nil, err
-	}
 	within, options, err := c.WithinDelegation(len(ids), r.ValidatorOptions)
+	if err == nil {
+		err = c.standFor(r)
+	}
 	if err == nil {
 		err = c.noteCustomer(options.Customer, ids)
 	}

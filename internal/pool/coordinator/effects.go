@@ -7,12 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
-	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // This file has the checks and the local effects of each kind of mandate. A command with the guardian at hand and Apply
@@ -20,28 +18,16 @@ import (
 
 // beforeSending runs once some mandates are signed, and before any gas is spent.
 func (c *command) beforeSending(mandates []mandate.Mandate) error {
-	var cancelled, withdrawn []manifest.Digest
-	var barred []cluster.OperatorID
+	var cancelled []manifest.Digest
 	for _, m := range mandates {
-		cancelled, withdrawn = append(cancelled, m.Cancel...), append(withdrawn, m.Withdraw...)
-		if m.Placement != nil {
-			barred = append(barred, m.Placement.Bar...)
-		}
+		cancelled = append(cancelled, m.Cancel...)
 	}
 	if !slices.ContainsFunc(cancelled, func(digest manifest.Digest) bool { return isWaiting(c.State(), digest) }) {
 		if err := c.checkCancelledInTime(mandates); err != nil {
 			return err
 		}
 	}
-	if err := cmp.Or(c.checkGivingUp(mandates), c.checkMembersFollow(mandates), c.announceOpening(mandates)); err != nil {
-		return err
-	}
-	// A mandated plan looks like a new one once its keys are withdrawn. That is right only after a bar.
-	return c.dropPlansOf(validatorIDsOf(filter(c.current(withdrawn), func(v *validator) bool {
-		return !slices.ContainsFunc(survey.Intended(v), func(id cluster.OperatorID) bool {
-			return slices.Contains(barred, id) || c.State().Placement.Barred(id)
-		})
-	})))
+	return cmp.Or(c.checkGivingUp(mandates), c.checkMembersFollow(mandates), c.announceOpening(mandates))
 }
 
 // complete takes the error with which some mandates were sent. It waits until they hold, and fails if they have come to nothing.

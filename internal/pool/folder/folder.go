@@ -67,6 +67,7 @@ type Folder struct {
 	cheats   map[manifest.Key]bool
 	records  manifest.Roster // those that are later than the log's
 	notes    *Notes          // nil until a command needs them
+	orders   *Orders         // likewise
 }
 
 // Check fails if a folder is that of a pool from before the log. Such a folder is left as it is.

@@ -15,6 +15,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, orderedFormat, samples.Fill[orderedHere]())
 	samples.CheckText(t, receiptsFormat, samples.Fill[keptReceipts]())
 	samples.CheckFilled(t, sealFormat)
+	samples.CheckFilled(t, ordersFormat)
 	samples.CheckFilled(t, customersFormat)
 	samples.CheckFilled(t, tenuresFormat)
 	samples.CheckFilled(t, openClaimsFormat)

@@ -17,7 +17,7 @@ var orderedFormat = codec.Define[orderedHere]("keys ordered here", 1) // `ordere
 // orderedHere is the folder's own copy of what its delegated keys have ordered. The store's copy, which other folders
 // share, is lost with the store or with the hot key that has sealed it.
 type orderedHere struct {
-	Orders  []manifest.Digest `codec:"1,orders"` // for each validator, its id, and a digest of its terms and members; and a digest for each discard
+	Orders  []manifest.Digest `codec:"1,orders"` // for each validator, its id, and a digest of its terms and members
 	Unknown codec.Unknown
 }
 

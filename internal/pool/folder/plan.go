@@ -2,11 +2,11 @@ package folder
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
-	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
@@ -18,13 +18,11 @@ var planFormat = codec.Define[plan]("lane plan", 1) // in `pool.db`; signed
 // plan is an order for new validators that has no mandate yet. Only the store has it.
 type plan struct {
 	Order mandate.Create `codec:"1,order"` // what the guardian is to sign
-	// LoggedBy is the log's last mandate at a time when the plan was not discarded, or zero.
-	LoggedBy manifest.Digest `codec:"101,logged_by"`
+	// Nonce makes the plan's digest, which is the ID of its order, differ from that of each earlier plan.
+	Nonce manifest.Digest `codec:"103,nonce"`
 	// Signature is the hot key's. The guardian may sign a plan unseen, so whoever can write to the store must not
 	// choose it.
-	Signature manifest.Signature   `codec:"2,signature,unsigned"`
-	Named     bool                 `codec:"100,named"`    // a person has named the members
-	LeftOut   []cluster.OperatorID `codec:"102,left_out"` // the operators that may take no member's place
+	Signature manifest.Signature `codec:"2,signature,unsigned"`
 	Unknown   codec.Unknown
 	Original  codec.Original
 }
@@ -49,28 +47,10 @@ func (f *Folder) Plan() (mandate.Create, error) {
 	if stored == nil {
 		return mandate.Create{}, err
 	}
-	if f.hotKey == nil || !manifest.KeyOf(f.hotKey).Signed(digest, stored.Signature) {
+	if !f.hasSigned(digest, stored.Signature) {
 		return stored.Order, ErrForeignPlan
 	}
 	return stored.Order, nil
-}
-
-// PlanSeating reports whether a person has named the members of some keys, and which operators their plan leaves out.
-// Only the stored plan says so. If it lacks one of the keys, their members may have been named, and so count as named.
-func (f *Folder) PlanSeating(keys []mandate.NewKey) (named bool, leftOut []cluster.OperatorID, _ error) {
-	stored, _, err := f.storedPlan()
-	if stored == nil {
-		return true, nil, err
-	}
-	isStored := map[manifest.Digest]bool{}
-	for _, key := range stored.Order.Keys {
-		isStored[key.ValidatorID] = true
-	}
-	others := slices.DeleteFunc(slices.Clone(keys), func(key mandate.NewKey) bool { return isStored[key.ValidatorID] })
-	if len(others) == len(keys) {
-		return true, nil, nil
-	}
-	return stored.Named || len(others) > 0, stored.LeftOut, nil
 }
 
 // storedPlan returns the plan in either format, or nil, and the digest that its signature covers.
@@ -90,45 +70,73 @@ func (f *Folder) storedPlan() (*plan, manifest.Digest, error) {
 	return &plan{Order: order, Signature: old.Signature}, manifest.SignedDigest(oldPlanFormat, *old), nil
 }
 
-// SavePlan replaces the stored plan, and notes that its keys were planned here. The folder must have a hot key.
-func (f *Folder) SavePlan(order mandate.Create, named bool, leftOut ...cluster.OperatorID) error {
+// SavePlan replaces the stored plan, and notes that its keys were planned here. Its order takes the place of any other
+// for those keys, and gets its ID and its validators here. The folder must have a hot key.
+func (f *Folder) SavePlan(create mandate.Create, order Order) error {
 	notes, err := f.Notes()
 	if err != nil {
 		return err
 	}
-	for _, key := range order.Keys {
-		notes.plans[key.ValidatorID] = true
+	orders, err := f.Orders()
+	if err != nil {
+		return err
 	}
-	signed := plan{Order: order, Named: named, LeftOut: leftOut}
-	signed.Signature = manifest.Sign(f.hotKey, manifest.SignedDigest(planFormat, signed))
-	if err := notes.save(); err != nil {
+	signed := plan{Order: create}
+	_, _ = rand.Read(signed.Nonce[:]) // never fails
+	order.ID = manifest.SignedDigest(planFormat, signed)
+	signed.Signature = manifest.Sign(f.hotKey, order.ID)
+	for _, key := range create.Keys {
+		notes.plans[key.ValidatorID], order.ValidatorIDs = true, append(order.ValidatorIDs, key.ValidatorID)
+		if earlier := orders.For(key.ValidatorID); earlier != nil {
+			orders.End(mandate.MomentOf(time.Now()), earlier.ID)
+		}
+	}
+	orders.Add(order)
+	if err := cmp.Or(notes.save(), orders.Save()); err != nil {
 		return err
 	}
 	return store.SaveDocument(f.Store, planFormat, &signed)
 }
 
+// AdoptPlan gives the stored plan an order, if it has none, as v0.3.0's have not. The caller saves the orders.
+// A plan that the hot key has not signed gets none.
+func (f *Folder) AdoptPlan(lastMandate manifest.Digest) error {
+	stored, digest, err := f.storedPlan()
+	if stored == nil || !f.hasSigned(digest, stored.Signature) {
+		return err
+	}
+	order := Order{ID: digest, After: lastMandate, Exchangeable: stored.Nonce == manifest.Digest{}}
+	for _, key := range stored.Order.Keys {
+		order.ValidatorIDs = append(order.ValidatorIDs, key.ValidatorID)
+	}
+	orders, err := f.Orders()
+	if err == nil {
+		orders.Add(order)
+	}
+	return err
+}
+
+// PlanID returns the ID of the stored plan's order, or zero.
+func (f *Folder) PlanID() (manifest.Digest, error) {
+	_, id, err := f.storedPlan()
+	return id, err
+}
+
+// FinishPlan removes the stored plan and its order, once nothing of it is left to make.
+func (f *Folder) FinishPlan() error {
+	id, err := f.PlanID()
+	if err != nil {
+		return err
+	}
+	orders, err := f.Orders()
+	if err != nil {
+		return err
+	}
+	orders.Forget(id)
+	return cmp.Or(f.DropPlan(), orders.Save())
+}
+
 // DropPlan removes the stored plan.
 func (f *Folder) DropPlan() error {
 	return cmp.Or(store.SaveDocument(f.Store, oldPlanFormat, nil), store.SaveDocument(f.Store, planFormat, nil))
-}
-
-// NotePlanStands notes that the stored plan was not discarded when this was the log's last mandate.
-// It leaves a plan alone that the hot key has not signed.
-func (f *Folder) NotePlanStands(lastMandate manifest.Digest) error {
-	stored, digest, err := f.storedPlan()
-	if stored == nil || f.hotKey == nil || !manifest.KeyOf(f.hotKey).Signed(digest, stored.Signature) {
-		return err
-	}
-	stored.LoggedBy = lastMandate
-	stored.Signature = manifest.Sign(f.hotKey, manifest.SignedDigest(planFormat, *stored))
-	return store.SaveDocument(f.Store, planFormat, stored)
-}
-
-// PlanLoggedBy returns what NotePlanStands has noted, or zero.
-func (f *Folder) PlanLoggedBy() (manifest.Digest, error) {
-	stored, _, err := f.storedPlan()
-	if stored == nil {
-		return manifest.Digest{}, err
-	}
-	return stored.LoggedBy, nil
 }

@@ -82,9 +82,11 @@ func (p Pool) Create(terms mandate.Create, named bool) (mandate.Order, error) {
 	p.Planned = slices.Clone(p.Planned)
 	for i, key := range p.Planned {
 		going := p.mayLeavePlan(unfit(byRules, nil, key.Members), named)
+		restore := p.shunLeftOut(candidates, key.ValidatorID)
 		if members := exchange(candidates, nil, key.Members, going); members != nil {
 			p.Planned[i].Members = members
 		}
+		restore()
 	}
 	gate := p.Gate()
 	for _, key := range p.Planned {
@@ -101,9 +103,11 @@ func (p Pool) Reorder(open []*validator, named bool) (orders []mandate.Order) {
 	candidates := p.Candidates()
 	for _, v := range open {
 		going := p.mayLeavePlan(unfit(candidates, v, v.Open.Members), named)
+		restore := p.shunLeftOut(candidates, v.ValidatorID)
 		if members := exchange(candidates, v, v.Open.Members, going); members != nil {
 			orders = p.reordered(orders, v, members)
 		}
+		restore()
 	}
 	return orders
 }

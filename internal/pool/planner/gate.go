@@ -68,15 +68,29 @@ func exchange(candidates []placement.Operator, v *validator, members, going []cl
 // refill returns a committee as large as a validator's intended one, with those who stay. It seats none of the other
 // intended or present members.
 func refill(candidates []placement.Operator, v *validator, intended, staying []cluster.OperatorID) ([]cluster.OperatorID, error) {
+	defer shun(candidates, slices.Concat(intended, v.Members()))()
+	return refit(candidates, staying, len(intended))
+}
+
+// shun takes all room from some of the candidates, until restore is called.
+func shun(candidates []placement.Operator, ids []cluster.OperatorID) (restore func()) {
 	capacities := map[int]int{}
 	for i, o := range candidates {
-		if slices.Contains(intended, o.ID) || slices.Contains(v.Members(), o.ID) {
+		if slices.Contains(ids, o.ID) {
 			capacities[i], candidates[i].Capacity = o.Capacity, 0
 		}
 	}
-	members, err := refit(candidates, staying, len(intended))
-	for i, capacity := range capacities {
-		candidates[i].Capacity = capacity
+	return func() {
+		for i, capacity := range capacities {
+			candidates[i].Capacity = capacity
+		}
 	}
-	return members, err
+}
+
+// shunLeftOut is shun for the operators that a key's plan has left out.
+func (p Pool) shunLeftOut(candidates []placement.Operator, validatorID manifest.Digest) (restore func()) {
+	if p.LeftOutOf == nil || p.Log.Validator(validatorID).Newest() != nil {
+		return func() {}
+	}
+	return shun(candidates, p.LeftOutOf(validatorID))
 }

@@ -66,8 +66,9 @@ func (p Pool) Moves(
 	}
 	// The guardian must not sign, unread, for the other members of a committee that a delegated key has chosen.
 	for _, v := range slices.DeleteFunc(undealt, (*validator).ByDelegate) {
+		restore := p.shunLeftOut(candidates, v.ValidatorID)
 		members, err := request.Choose(v, candidates)
-		if err != nil {
+		if restore(); err != nil {
 			return nil, nil, fmt.Errorf("a validator that has no shares yet: %w; or give it up with `splitkey pool discard`", err)
 		}
 		if members != nil {
@@ -162,9 +163,11 @@ func (p Pool) Bars(ids ...cluster.OperatorID) []mandate.Order {
 		if candidates == nil {
 			candidates = p.Excluding(barred...).Candidates()
 		}
+		restore := p.shunLeftOut(candidates, v.ValidatorID)
 		if members, err := refill(candidates, v, v.Open.Members, staying); err == nil {
 			orders = p.reordered(orders, v, members)
 		}
+		restore()
 	}
 	return append(orders, mandate.Order{Withdraw: withdrawn})
 }

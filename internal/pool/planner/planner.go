@@ -36,6 +36,8 @@ type Pool struct {
 	Cheats []cluster.OperatorID
 	// Excluded get no new seat from this command: they are left out, or are cut off.
 	Excluded []cluster.OperatorID
+	// LeftOutOf returns those that get no seat of a key with no shares, since its plan has left them out. It may be nil.
+	LeftOutOf func(validatorID manifest.Digest) []cluster.OperatorID
 	// Failing are silent or outdated, or have failed this command. No choice gives them a new seat, but a person may.
 	Failing []cluster.OperatorID
 	// Unread is for committees that no guardian reads. The log holds those to the labels of the records that it has,

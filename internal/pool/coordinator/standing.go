@@ -1,0 +1,223 @@
+package coordinator
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+)
+
+// This file says which orders for new validators stand. The log can drop a key that has no shares yet: a retirement, a
+// bar and the end of a delegation close open moves. Such a key is ordered again only while its order stands in the
+// folder's book, so an order of which the folder knows nothing counts as given up. A discard ends orders for good.
+
+// reviewOrders brings the book up to date with the log. It comes before a command goes by the plan, or drops keys.
+func (c *command) reviewOrders() error {
+	orders, err := c.folder.Orders()
+	if err == nil {
+		err = c.adoptOrders(orders)
+	}
+	if err != nil {
+		return err
+	}
+	for _, order := range orders.Standing() {
+		discard, err := c.discardOf(order)
+		switch {
+		case err != nil:
+			return err
+		case discard != nil:
+			orders.End(discard.at, order.ID)
+		case !slices.ContainsFunc(order.ValidatorIDs, func(id manifest.Digest) bool { return c.FinalState().Validator(id).Newest() == nil }):
+			orders.Forget(order.ID)
+		}
+	}
+	err = orders.Save()
+	plan, _ := c.folder.Plan() // Create says what is wrong with a plan
+	c.planned = plan.Keys
+	return err
+}
+
+// adoptOrders notes what v0.3.0 has left unfinished, and has surely not discarded: its plan, and keys that the log has open.
+func (c *command) adoptOrders(orders *folder.Orders) error {
+	err := c.folder.AdoptPlan(c.State().LastMandate)
+	open := map[manifest.Digest][]manifest.Digest{}
+	for v := range c.State().Like(func(v *validator) bool { return v.ByDelegate() && v.Newest() == nil }) {
+		if orders.For(v.ValidatorID) == nil && c.mayMake(v) {
+			open[v.Open.Mandate] = append(open[v.Open.Mandate], v.ValidatorID)
+		}
+	}
+	for id, validatorIDs := range open {
+		orders.Add(folder.Order{ID: id, ValidatorIDs: validatorIDs, After: c.State().LastMandate})
+	}
+	return err
+}
+
+// standingOrders returns the IDs of the orders that a discard ends, and how many of their validators the log lacks.
+func (c *command) standingOrders() (ids []manifest.Digest, unlogged int, _ error) {
+	orders, err := c.folder.Orders()
+	if err != nil {
+		return nil, 0, err
+	}
+	lacking := map[manifest.Digest]bool{}
+	for _, key := range c.planner().Planned {
+		lacking[key.ValidatorID] = true
+	}
+	for _, order := range orders.Standing() {
+		ids = append(ids, order.ID)
+		for _, id := range filter(order.ValidatorIDs, c.isUnlogged) {
+			lacking[id] = true
+		}
+	}
+	planID, err := c.folder.PlanID()
+	if len(c.planned) > 0 && !slices.Contains(ids, planID) { // an edited plan has no order
+		ids = append(ids, planID)
+	}
+	return ids, len(lacking), err
+}
+
+func (p *Pool) isUnlogged(validatorID manifest.Digest) bool {
+	return p.State().Validator(validatorID) == nil
+}
+
+// endOrders is the folder's part of a discard.
+func (c *command) endOrders(ids []manifest.Digest) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	orders, err := c.folder.Orders()
+	if err != nil {
+		return err
+	}
+	orders.End(mandate.MomentOf(time.Now()), ids...)
+	planID, err := c.folder.PlanID()
+	if err = cmp.Or(err, orders.Save()); err != nil || !slices.Contains(ids, planID) {
+		return err
+	}
+	return c.folder.DropPlan()
+}
+
+// drop is a record by which the log has lost a key that had no shares.
+type drop struct {
+	at        mandate.Moment
+	isDiscard bool
+}
+
+// discardOf returns the record by which any folder's discard has withdrawn a key of an order, or nil.
+func (c *command) discardOf(order folder.Order) (*drop, error) {
+	if c.State().LastMandate == order.After || !slices.ContainsFunc(order.ValidatorIDs, c.isUnlogged) {
+		return nil, nil
+	}
+	mandates, err := c.log.Mandates()
+	later := mandates[slices.IndexFunc(mandates, func(m *mandate.Mandate) bool { return m.Digest() == order.After })+1:]
+	if err != nil || !slices.ContainsFunc(later, func(m *mandate.Mandate) bool { return len(m.Withdraw) > 0 }) {
+		return nil, err
+	}
+	drops, err := c.dropsOf(order)
+	if at := slices.IndexFunc(drops, func(d drop) bool { return d.isDiscard }); at >= 0 {
+		return &drops[at], err
+	}
+	return nil, err
+}
+
+// dropsOf returns those that have hit an order's keys since it was given.
+func (p *Pool) dropsOf(order folder.Order) (drops []drop, _ error) {
+	isOurs := map[manifest.Digest]bool{}
+	for _, id := range order.ValidatorIDs {
+		isOurs[id] = true
+	}
+	if was, err := p.wasEverOrdered(func(id manifest.Digest) bool { return isOurs[id] }); !was {
+		return nil, err
+	}
+	var before *poolstate.State
+	for event, err := range p.Events() {
+		if err != nil {
+			return nil, err
+		}
+		if before != nil && event.After.Count() < before.Count() {
+			withdraws := event.Entry.Mandate != nil && len(event.Entry.Mandate.Withdraw) > 0
+			for _, id := range order.ValidatorIDs {
+				if v := before.Validator(id); v != nil && v.Open != nil && event.After.Validator(id) == nil {
+					isByBar := v.ByDelegate() && slices.ContainsFunc(v.Open.Members, event.After.Placement.Barred) // see planner.Bars
+					drops = append(drops, drop{event.After.Time, withdraws && !isByBar})
+				}
+			}
+		}
+		if before = event.After; before.LastMandate == order.After {
+			drops = nil
+		}
+	}
+	return drops, nil
+}
+
+// wasEverOrdered reports whether any record, even a void one, orders such a key. That spares most callers a fold of the log.
+func (p *Pool) wasEverOrdered(matches func(validatorID manifest.Digest) bool) (bool, error) {
+	records, err := p.log.Records(p.State())
+	return err == nil && slices.ContainsFunc(records, func(r lane.Record) bool {
+		entry, err := poolstate.ReadEntry(p.State().Lane, r.Body)
+		return err == nil && slices.ContainsFunc(newKeysIn(entry), func(key mandate.NewKey) bool { return matches(key.ValidatorID) })
+	}), err
+}
+
+var errJobGivenUp = errors.New("the pool's owner has given up its validators since the request: a repeat of the request orders them again")
+
+// standFor notes a job's request as an order, unless its validators were given up after the client had sent it.
+// A job can wait in the queue, or for a start of the service, before its order is in the book.
+func (c *command) standFor(r Request) error {
+	orders, err := c.folder.Orders()
+	if err = cmp.Or(err, c.reviewOrders()); err != nil {
+		return err
+	}
+	asked := cmp.Or(r.Asked, mandate.MomentOf(time.Now()))
+	order := folder.Order{ID: sha256.Sum256(fmt.Appendf(nil, "splitkey job %d %s", asked, r.Name)), ValidatorIDs: r.validatorIDs(c.State().Pool)}
+	noted := orders.Get(order.ID)
+	switch {
+	case noted != nil && noted.Ended != 0, orders.EndedAfter(asked, order.ValidatorIDs[0]):
+		return errJobGivenUp
+	case noted != nil:
+		return nil
+	}
+	drops, err := c.dropsOf(order)
+	if err != nil || slices.ContainsFunc(drops, func(d drop) bool { return d.at > asked }) {
+		return cmp.Or(err, errJobGivenUp)
+	}
+	order.After = c.State().LastMandate
+	orders.Add(order)
+	return orders.Save()
+}
+
+// areNamed reports whether a person may have named the members of one of some keys that have no shares.
+func (c *command) areNamed(keys []mandate.NewKey) (bool, error) {
+	orders, err := c.folder.Orders()
+	return err != nil || slices.ContainsFunc(keys, func(key mandate.NewKey) bool {
+		order := orders.For(key.ValidatorID)
+		return order == nil || !order.Exchangeable
+	}), err
+}
+
+// leftOutOf returns the operators that a validator's plan has left out. reviewOrders says what is wrong with the book.
+func (p *Pool) leftOutOf(validatorID manifest.Digest) []cluster.OperatorID {
+	if orders, err := p.folder.Orders(); err == nil && orders.For(validatorID) != nil {
+		return orders.For(validatorID).LeftOut
+	}
+	return nil
+}
+
+// dropPlanIfMade removes the stored plan once each of its keys is final.
+func (c *command) dropPlanIfMade(stored []mandate.NewKey) error {
+	if len(stored) == 0 || slices.ContainsFunc(stored, func(key mandate.NewKey) bool {
+		v := c.FinalState().Validator(key.ValidatorID)
+		return v.Newest() == nil && !c.isTakenByOthers(v)
+	}) {
+		return nil
+	}
+	return c.folder.FinishPlan()
+}

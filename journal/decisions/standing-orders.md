@@ -1,0 +1,30 @@
+# A book of the orders that stand
+
+## The problem
+
+The log drops a delegated key's unmade validators at a bar, a retirement or the end of the delegation. A repeat must then order them again ([W672](../bugs/W672.md)), unless the owner has discarded them.
+The first design ordered them again by default, and looked for signs of a discard. It grew four: a mandate's digest in the plan, a note of the log's length, a validator id in the discard's draft, and a variable of the running job.
+Testers found a gap after each: [L691](../bugs/L691.md), [W693](../bugs/W693.md), [L1240](../bugs/L1240.md), [W1241](../bugs/W1241.md) and [P1242](../bugs/P1242.md). The wrong guess was that a discard always leaves a sign.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Order again unless a discard is seen | Built, and deleted. Each missing sign makes validators that nobody wants |
+| Never order again | Not built. A batch could not finish after one member's death |
+| Put each discard into the log, as a cancellation | Not built. Discarding what the log does not have would take gas and the guardian, and v0.3.0's discards would still have left nothing |
+| **Order again only what stands in a book** | Chosen. A missing entry gives a `conflict`, and no validators |
+
+## The rules
+
+- Each plan, and each request that queues a job, is an order with an ID of its own. It also keeps the plan's `--leave-out`, and whether its members were named.
+- A discard ends the orders that stand. Its draft names them, so a second `pool apply` does nothing.
+- A mandate that withdraws one of an order's keys ends it too, from whichever folder, unless a bar has done that.
+- A job can wait before its order is in the book. It then fails if its keys were dropped or given up after its request's time.
+- The folder and its store each have a copy, and an end in either counts.
+
+A dropped key is thus a part of a plan again, and the log knows no plans. A folder with another store neither counts it in a discard nor orders it, and a backup of both copies brings it back, as it does any plan.
+
+## Cost
+
+A plan or a job takes two more writes of a small file and of a row. An order that was given up keeps about 130 bytes for good.
