@@ -28,8 +28,10 @@ func (p openPool) reportCreated(outcome *report.Outcome, err error, idle string)
 	if !cli.AsJSON(p.cmd) { // a file can have 40,000 deposits
 		return err
 	}
-	if earlier := p.EarlierDeposits(); err == nil && len(result.Deposits) == 0 && earlier != "" {
-		result.Deposits = append(result.Deposits, depositsResult{File: earlier})
+	if err == nil && len(result.Deposits) == 0 {
+		for _, earlier := range p.EarlierDeposits() {
+			result.Deposits = append(result.Deposits, depositsResult{File: earlier})
+		}
 	}
 	for _, file := range result.Deposits {
 		keys, unread := deposits.KeysIn(file.File)

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
@@ -35,6 +36,8 @@ func delegateCommand(o *poolOptions) *cobra.Command {
 "pool create" and "pool exit" then use it, unless they are given --guardian or --draft. So does the API of "pool serve".
 The operators hold it to these limits. It can move no share, redirect no fee, and give no other order.
 A later run replaces this folder's delegation, and counts from zero. "pool revoke", a new hot key and a new guardian end it.
+The same terms count as a repeat, which changes nothing, within an hour and half of --for.
+After an interrupted run, they do so for the longer of those two.
 
 ` + aboutDelegating,
 		Example: "  splitkey pool delegate --validators 500 --exits 50 --guardian /media/usb/guardian.vault",
@@ -53,6 +56,9 @@ A later run replaces this folder's delegation, and counts from zero. "pool revok
 	// harm only the listed addresses. Turn it on for a pool of imported keys. Its gain was not measured:
 	// journal/decisions/delegation.md.
 	cmd.Flags().BoolVar(&terms.ExitsAny, "exit-any", false, "its exits may be of any validator, and not only of keys generated for those addresses")
+	// Refills a key that was used up soon after it got its delegation. Off, so that a repeated command cannot double the
+	// limits. Turn it on when you mean "once more". It gains no speed: journal/bugs/X1243.md.
+	renew := cmd.Flags().Bool("renew", false, "count from zero again, even if this looks like a repeat")
 	o.mandateFlags(cmd)
 	cli.Returns[report.Delegation](cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -67,12 +73,15 @@ A later run replaces this folder's delegation, and counts from zero. "pool revok
 		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, ids []cluster.OperatorID) error {
 			terms.Operators, terms.Until = ids, mandate.MomentOf(time.Now().Add(*lasts).Truncate(time.Second))
-			key, err := p.Delegate(ctx, terms)
+			key, err := p.With(coordinator.Options{Renew: *renew}).Delegate(ctx, terms)
 			if err != nil {
 				return err
 			}
 			all := p.Delegations()
 			cli.Show(cmd, all[slices.IndexFunc(all, func(d report.Delegation) bool { return d.Key == key })], sayDelegation)
+			if d := p.State().Delegation(key); d.Until != terms.Until && (d.Created > 0 || d.Exited > 0) {
+				cli.Say(cmd, "Nothing was changed: an earlier command has given the same delegation. To count from zero again, add --renew.")
+			}
 			cli.Say(cmd, "The key is in %s.", o.path(folder.DelegatedKeyFile(key)))
 			return nil
 		})

@@ -3,6 +3,7 @@ package poolcli
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +19,9 @@ A wallet can call it. An exchange's deposit address cannot, nor can a contract t
 
 // recallDeposits names a file that an earlier command wrote, in case that command was killed before it could.
 func (p openPool) recallDeposits() {
-	if path := p.EarlierDeposits(); path != "" {
+	if paths := p.EarlierDeposits(); len(paths) > 0 {
 		p.cmd.PrintErrf("The latest deposits of an earlier command are in %s. If it was cut short before it named "+
-			"them, look each key up on the chain, and in its queue of deposits, before you send any.\n", path)
+			"them, look each key up on the chain, and in its queue of deposits, before you send any.\n", strings.Join(paths, " and "))
 	}
 }
 

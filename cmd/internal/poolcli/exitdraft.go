@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -47,12 +48,19 @@ func (options *exitOptions) takeFromDraft(cmd *cobra.Command, use *mandatefile.E
 		return cli.Usage.Errorf("--first-index needs a draft that names the keys in the order of their deposits, and this one is for --all")
 	}
 	if !isTold {
-		options.files = exitFiles{list: use.File, folder: use.Folder, extends: use.Extends}
+		options.files = exitFiles{list: use.File, folder: use.Folder}
 	}
+	options.files.extends = use.Extends && isSameFile(options.files.list, use.File)
 	if !flags.Changed("first-index") {
 		options.early, options.firstIndex = use.Early, use.FirstIndex
 	}
 	return nil
+}
+
+func isSameFile(a, b string) bool {
+	first, _ := os.Stat(a) // a missing file is the same as no other
+	second, _ := os.Stat(b)
+	return os.SameFile(first, second)
 }
 
 func (o *poolOptions) applyExits(cmd *cobra.Command, file *mandatefile.File, options *exitOptions) error {

@@ -206,7 +206,7 @@ func (p openPool) priceAndWrite(ctx context.Context, kind string, all []requests
 }
 
 func (p openPool) writeRequests(kind string, chainID uint64, all []requests.Request) error {
-	written, err := requests.Write(p.dir, kind, chainID, all)
+	written, err := requests.WriteOnce(p.Folder().Store, p.dir, kind, chainID, all)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ type welcomeKey struct{}
 
 // NewServer returns a server that keeps to some limits. Every port that speaks HTTP is served by one.
 func NewServer(limits Limits, handler http.Handler) *http.Server {
-	c := &callers{mostStrangers: limits.Strangers, ofHost: map[string]int{}}
+	c := newCallers(limits.Strangers)
 	return &http.Server{
 		Handler:        http.MaxBytesHandler(handler, limits.BodyBytes),
 		MaxHeaderBytes: limits.HeaderBytes,

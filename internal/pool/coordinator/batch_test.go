@@ -79,7 +79,7 @@ func TestARepeatedCreationNamesItsOwnDeposits(t *testing.T) {
 		w.createBatch("a", 1)
 		w.createOnce("job", 1)
 		w.done(w.pool.Create(w.Context()))
-		w.equal("the repeat's file", w.pool.EarlierDeposits(), own)
+		w.equal("the repeat's file", w.pool.EarlierDeposits(), []string{own})
 	})
 }
 

@@ -80,11 +80,11 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 	return p.folder.SavePlan(order, folder.Order{After: p.State().LastMandate, Exchangeable: len(options.Committee) == 0, LeftOut: p.options.LeftOut})
 }
 
-// EarlierDeposits returns the path of the latest file of deposits from before the last command, or "".
+// EarlierDeposits returns the paths of the latest files of deposits that one command before the last has written.
 // It names no file of a Request.
-func (p *Pool) EarlierDeposits() string {
+func (p *Pool) EarlierDeposits() []string {
 	if p.last == nil || p.last.openLedger() != nil { // the command itself says what is wrong with the deposits
-		return ""
+		return nil
 	}
 	return p.last.ledger.Earlier(p.last.recipient())
 }

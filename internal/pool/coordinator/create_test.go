@@ -42,7 +42,7 @@ func TestCreate(t *testing.T) {
 
 		o = w.done(w.pool.Create(w.Context()))
 		w.equal("a second run", []any{o.Done, o.Deposits, w.laneLength(), len(w.deposits("pool"))}, []any{0, "", 2, 2})
-		w.equal("the earlier deposits", w.pool.EarlierDeposits(), w.path("pool", "deposits", "1", "deposit_data.json"))
+		w.equal("the earlier deposits", w.pool.EarlierDeposits(), []string{w.path("pool", "deposits", "1", "deposit_data.json")})
 		w.allCanExit(2)
 	})
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ func (p *Pool) Delegate(ctx context.Context, terms mandate.Delegation) (key mani
 	if len(terms.Payees) == 0 {
 		terms.Payees = []mandate.Payee{{Withdrawal: p.Definition().Withdrawal}}
 	}
+	unfinished := p.folder.UnfinishedDelegation()
 	newKey := sync.OnceValues(p.folder.MakeDelegatedKey)
 	err = c.orderForGood(func() (orders []mandate.Order, err error) {
 		// Each plan chooses the key, since a killed run's delegation may land between two plans.
@@ -44,8 +46,8 @@ func (p *Pool) Delegate(ctx context.Context, terms mandate.Delegation) (key mani
 			terms.Operators = filter(slices.Collect(maps.Keys(p.State().Operators)), p.State().Admitted)
 		}
 		terms.Operators = slices.Compact(slices.Sorted(slices.Values(terms.Operators)))
-		if terms.Key = mandate.Ed25519(key); !isRepeat(p.State().Delegation(key), terms) {
-			orders = append(orders, mandate.Order{Delegate: &terms})
+		if terms.Key = mandate.Ed25519(key); !p.isRepeat(terms, unfinished) {
+			orders, err = append(orders, mandate.Order{Delegate: &terms}), p.folder.NoteUnfinishedDelegation(terms.Until)
 		}
 		isSurplus := func(other mandate.SigningKey) bool {
 			return other.Ed25519 != key && p.folder.HasDelegatedKey(other.Ed25519) &&
@@ -54,21 +56,28 @@ func (p *Pool) Delegate(ctx context.Context, terms mandate.Delegation) (key mani
 		if surplus := filter(p.State().DelegatedKeys(), isSurplus); len(surplus) > 0 {
 			orders = append(orders, mandate.Order{Revoke: surplus})
 		}
-		return orders, nil
+		return orders, err
 	})
+	if err == nil || IsHandedOn(err) {
+		err = cmp.Or(p.folder.FinishDelegation(), err)
+	}
 	if err == nil && p.State().Delegation(key) == nil {
 		err = poolstate.ErrNoDelegation
 	}
 	return key, asLastExport(err)
 }
 
-// isRepeat reports whether an unused delegation has these terms, and ends at most an hour sooner.
-func isRepeat(d *poolstate.Delegated, terms mandate.Delegation) bool {
-	if d == nil || d.Created > 0 || d.Exited > 0 || d.Until > terms.Until || terms.Until.Time().Sub(d.Until.Time()) > time.Hour {
+// isRepeat reports whether the key's delegation has these terms, and is too young for its owner to mean a renewal.
+// A repeat must not count from zero, since a service may have used the key between the two runs.
+func (p *Pool) isRepeat(terms mandate.Delegation, unfinished mandate.Moment) bool {
+	d := p.State().Delegation(terms.Key.Ed25519)
+	if d == nil || d.CheckTime(time.Now()) != nil || d.Until > terms.Until || p.options.Renew && (d.Created > 0 || d.Exited > 0) {
 		return false
 	}
+	age := terms.Until.Time().Sub(d.Until.Time())
+	isRecent, isInFirstHalf := age <= time.Hour, age <= time.Until(d.Until.Time())
 	terms.Until = d.Until
-	return d.CheckTime(time.Now().Add(time.Hour)) == nil && reflect.DeepEqual(terms, d.Delegation)
+	return reflect.DeepEqual(terms, d.Delegation) && (isRecent && isInFirstHalf || d.Until == unfinished && (isRecent || isInFirstHalf))
 }
 
 // Revoke ends the delegations of these keys for good, or of all if none is given, and returns the keys.

@@ -104,6 +104,7 @@ func TestADelegationIsRenewedAndEndsWithTheHotKey(t *testing.T) {
 		w.createOnce("a", 1)
 		w.refused("0 of its 1", lastError(w.pool.CreateOnce(w.Context(), coordinator.Request{Name: "b", Count: 1})))
 		w.reopen()
+		w.pool = w.pool.With(coordinator.Options{Renew: true})
 		w.equal("the renewal's key", w.delegate(delegation(1, 0)), key)
 		w.createOnce("b", 1)
 

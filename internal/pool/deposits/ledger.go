@@ -5,6 +5,7 @@ package deposits
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -28,6 +29,7 @@ const (
 	freshFile     = "deposit_data.json"
 	recoveredFile = "perhaps_sent_already.json"
 	nameFile      = "batch.txt" // beside a file that `pool create --batch` has written
+	firstFile     = "first.txt" // beside each further file of one command, with the number of its first
 )
 
 // Ledger knows which first deposits were written. It goes by the folder's own files beside the store, since the store
@@ -222,12 +224,11 @@ func (l *Ledger) writeOrder(signed []*Signed, batchName string, dealtHere map[ma
 func (l *Ledger) writeBatch(name, batchName string, deposits []*Signed) (path string, err error) {
 	l.last++
 	path = l.folder.Path(folder.DepositsDir, strconv.Itoa(l.last), name)
-	if batchName != "" {
-		err = disk.Save(namePath(path), []byte(batchName+"\n"))
-	} else {
-		err = os.RemoveAll(namePath(path)) // a killed command may have left one
+	var first string
+	if l.written > 0 {
+		first = strconv.Itoa(l.files[len(l.files)-l.written].number)
 	}
-	if err != nil {
+	if err := cmp.Or(saveLabel(namePath(path), batchName), saveLabel(firstPath(path), first)); err != nil {
 		return "", err
 	}
 	if err := disk.SaveFrom(path, func(to *bufio.Writer) error { return writeList(to, deposits) }); err != nil {
@@ -254,6 +255,18 @@ func writeList(to *bufio.Writer, deposits []*Signed) error {
 	}
 	_, err := to.WriteString("\n]\n")
 	return err
+}
+
+// saveLabel writes a line beside a file of deposits. For no text it removes any that a killed command has left.
+func saveLabel(path, text string) error {
+	if text == "" {
+		return os.RemoveAll(path)
+	}
+	return disk.Save(path, []byte(text+"\n"))
+}
+
+func firstPath(depositsPath string) string {
+	return filepath.Join(filepath.Dir(depositsPath), firstFile)
 }
 
 func namePath(depositsPath string) string { return filepath.Join(filepath.Dir(depositsPath), nameFile) }

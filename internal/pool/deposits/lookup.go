@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -20,20 +22,33 @@ func KeysIn(path string) (keys []tbls.PublicKey, _ error) {
 	return keys, err
 }
 
-// Earlier returns the path of the latest file of an earlier command that a recipient with no batch name gets, or "".
+// Earlier returns the paths of the latest files of one earlier command that a recipient with no batch name gets.
 // A named batch's file counts only if there is no other. That command may have been killed before it said a word.
-func (l *Ledger) Earlier(to Recipient) string {
+func (l *Ledger) Earlier(to Recipient) []string {
 	for _, ofBatch := range []bool{false, true} {
 		for _, b := range slices.Backward(l.files[:len(l.files)-l.written]) {
 			if _, unnamed := os.Stat(namePath(b.path)); ofBatch != (unnamed == nil) {
 				continue
 			}
 			if keys, err := KeysIn(b.path); err != nil || to.Gets(keys) {
-				return b.path
+				return l.writtenWith(b)
 			}
 		}
 	}
-	return ""
+	return nil
+}
+
+// writtenWith returns the paths of the files that one command has written, up to this one.
+func (l *Ledger) writtenWith(last batch) (paths []string) {
+	text, _ := os.ReadFile(firstPath(last.path)) // a command's first file has none
+	if first, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
+		for _, b := range l.files {
+			if first <= b.number && b.number < last.number {
+				paths = append(paths, b.path)
+			}
+		}
+	}
+	return append(paths, last.path)
 }
 
 // File is a file that has some of the deposits that were looked for.
