@@ -12,6 +12,6 @@ Case: discarded-batch-is-ordered-again
 
 **Fix.** A discard ends their order in the [book of orders](../decisions/standing-orders.md).
 
-**Cost.** None.
+**Cost.** With the guardian, one record, which tells the other folders.
 
-**Test.** `TestADiscardGivesUpWhatABarHasDropped`.
+**Test.** `TestADiscardGivesUpWhatABarHasDropped`, `TestAGuardiansDiscardOfDroppedKeysBindsEveryFolder`, `TestNoOldCopyOfTheOrdersUndoesADiscard`.

@@ -7,7 +7,7 @@
 | A file in the folder for each order | Not built. It knows nothing of what v0.3.0 or another folder began, so the log must be read for those anyway |
 | The log's mandates say which validators an order has, and the folder's files say where their deposits are | Chosen. Every folder and release gets the same answer |
 
-Two things are in no log, and so got files: which delegated orders are this folder's own (`ordered-here.json`), and a resharing's receipts (`receipts.json`).
+Three things are in no log, and so got files: [which orders still stand](standing-orders.md), which delegated orders are this folder's own (`ordered-here.json`), and a resharing's receipts (`receipts.json`).
 
 **What failed.** The first version went by the chain of mandates. A delegated key's are not on that chain, so its batches still shrank. Reading every record will not do either, since a stranger can write a void one that names our ids. So the log is folded again, but only if a record names a key of the batch that the state lacks.
 

@@ -12,7 +12,7 @@ Testers found a gap after each: [L691](../bugs/L691.md), [W693](../bugs/W693.md)
 |---|---|
 | Order again unless a discard is seen | Built, and deleted. Each missing sign makes validators that nobody wants |
 | Never order again | Not built. A batch could not finish after one member's death |
-| Put each discard into the log, as a cancellation | Not built. Discarding what the log does not have would take gas and the guardian, and v0.3.0's discards would still have left nothing |
+| Go only by a cancellation in the log | Not enough. Discarding what the log does not have would take gas and the guardian, and v0.3.0's discards would still have left nothing |
 | **Order again only what stands in a book** | Chosen. A missing entry gives a `conflict`, and no validators |
 
 ## The rules
@@ -20,11 +20,12 @@ Testers found a gap after each: [L691](../bugs/L691.md), [W693](../bugs/W693.md)
 - Each plan, and each request that queues a job, is an order with an ID of its own. It also keeps the plan's `--leave-out`, and whether its members were named.
 - A discard ends the orders that stand. Its draft names them, so a second `pool apply` does nothing.
 - A mandate that withdraws one of an order's keys ends it too, from whichever folder, unless a bar has done that.
+- Keys that the log has dropped already cannot be withdrawn. A discard with the guardian cancels their mandates instead, which v0.3.0's fold takes and ignores. That ends their orders in every folder and backup.
 - A job can wait before its order is in the book. It then fails if its keys were dropped or given up after its request's time.
 - The folder and its store each have a copy, and an end in either counts.
 
-A dropped key is thus a part of a plan again, and the log knows no plans. A folder with another store neither counts it in a discard nor orders it, and a backup of both copies brings it back, as it does any plan.
+A discard with no guardian can write nothing to the log. It binds the folders that share its store, as it does for any plan.
 
 ## Cost
 
-A plan or a job takes two more writes of a small file and of a row. An order that was given up keeps about 130 bytes for good.
+A plan or a job takes two more writes of a small file and of a row. An order that was given up keeps about 130 bytes for good. A discard of dropped keys with the guardian takes one more record.

@@ -61,7 +61,7 @@ func (o *Order) Summary() string {
 	case o.HotKey != nil:
 		return fmt.Sprintf("make %v the hot key", o.HotKey.Key)
 	case len(o.Cancel) > 0:
-		return fmt.Sprintf("cancel %d waiting mandates", len(o.Cancel))
+		return fmt.Sprintf("cancel %d waiting mandates, or dropped creations", len(o.Cancel))
 	case o.Delegate != nil:
 		return o.Delegate.summary()
 	case len(o.Revoke) > 0:

@@ -77,7 +77,7 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 	if err := p.noteCustomer(options.Customer, validatorIDs); err != nil {
 		return err
 	}
-	return p.folder.SavePlan(order, folder.Order{After: p.State().LastMandate, Exchangeable: len(options.Committee) == 0, LeftOut: p.options.LeftOut})
+	return p.folder.SavePlan(order, folder.Order{Since: p.State().Time, Exchangeable: len(options.Committee) == 0, LeftOut: p.options.LeftOut})
 }
 
 // EarlierDeposits returns the paths of the latest files of deposits that one command before the last has written.
@@ -210,6 +210,7 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 
 // Discard gives up all that is ordered and has no switch yet: the plan, and each open move. It also gives up each new key
 // that has lost a share, or a member, before it got its deposit. It returns how many validators that concerns.
+// With the guardian, it cancels the mandates of dropped keys, so that no other folder or backup orders those again.
 func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	c, err := p.begin(ctx)
 	if err != nil {
@@ -227,7 +228,12 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 		open := filter(c.State().InOrder(), func(v *validator) bool { return v.Open != nil })
 		givenUp := filter(c.current(lost), func(v *validator) bool { return !v.GivenUp })
 		count = max(count, len(open)+len(givenUp))
-		return []mandate.Order{{Withdraw: validatorIDsOf(open)}, {GiveUp: validatorIDsOf(givenUp)}}, nil
+		orders := []mandate.Order{{Withdraw: validatorIDsOf(open)}, {GiveUp: validatorIDsOf(givenUp)}}
+		if len(open)+len(givenUp) == 0 && len(c.guardians) == 0 && !c.ForGuardian { // the folder's own orders take no guardian
+			return orders, nil
+		}
+		revivable, err := c.revivable()
+		return append(orders, mandate.Order{Cancel: revivable}), err
 	})
 	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
 		unsigned.File.Discarded = standing

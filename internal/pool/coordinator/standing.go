@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
@@ -36,8 +34,10 @@ func (c *command) reviewOrders() error {
 			return err
 		case discard != nil:
 			orders.End(discard.at, order.ID)
-		case !slices.ContainsFunc(order.ValidatorIDs, func(id manifest.Digest) bool { return c.FinalState().Validator(id).Newest() == nil }):
+		case len(filter(order.Validators(), c.isMade)) == len(order.Validators()):
 			orders.Forget(order.ID)
+		case slices.ContainsFunc(order.Validators(), c.isLacking): // so that the next command folds nothing
+			orders.Get(order.ID).Since = max(order.Since, c.FinalState().Time)
 		}
 	}
 	err = orders.Save()
@@ -48,15 +48,15 @@ func (c *command) reviewOrders() error {
 
 // adoptOrders notes what v0.3.0 has left unfinished, and has surely not discarded: its plan, and keys that the log has open.
 func (c *command) adoptOrders(orders *folder.Orders) error {
-	err := c.folder.AdoptPlan(c.State().LastMandate)
+	err := c.folder.AdoptPlan(c.State().Time)
 	open := map[manifest.Digest][]manifest.Digest{}
-	for v := range c.State().Like(func(v *validator) bool { return v.ByDelegate() && v.Newest() == nil }) {
-		if orders.For(v.ValidatorID) == nil && c.mayMake(v) {
+	for v := range c.State().Like(isUndealtByDelegate) {
+		if orders.For(v.ValidatorID) == nil && c.options.request == "" && c.mayMake(v) {
 			open[v.Open.Mandate] = append(open[v.Open.Mandate], v.ValidatorID)
 		}
 	}
 	for id, validatorIDs := range open {
-		orders.Add(folder.Order{ID: id, ValidatorIDs: validatorIDs, After: c.State().LastMandate})
+		orders.Add(folder.Order{ID: id, ValidatorIDs: validatorIDs, Since: c.State().Time})
 	}
 	return err
 }
@@ -73,8 +73,8 @@ func (c *command) standingOrders() (ids []manifest.Digest, unlogged int, _ error
 	}
 	for _, order := range orders.Standing() {
 		ids = append(ids, order.ID)
-		for _, id := range filter(order.ValidatorIDs, c.isUnlogged) {
-			lacking[id] = true
+		for _, tries := range filter(order.Validators(), c.isLacking) {
+			lacking[tries[0]] = true
 		}
 	}
 	planID, err := c.folder.PlanID()
@@ -84,8 +84,11 @@ func (c *command) standingOrders() (ids []manifest.Digest, unlogged int, _ error
 	return ids, len(lacking), err
 }
 
-func (p *Pool) isUnlogged(validatorID manifest.Digest) bool {
-	return p.State().Validator(validatorID) == nil
+// isLacking and isMade take the ids of one validator.
+func (p *Pool) isLacking(ids []manifest.Digest) bool { return len(p.current(ids)) == 0 }
+
+func (p *Pool) isMade(ids []manifest.Digest) bool {
+	return slices.ContainsFunc(ids, func(id manifest.Digest) bool { return p.FinalState().Validator(id).Newest() != nil })
 }
 
 // endOrders is the folder's part of a discard.
@@ -105,20 +108,13 @@ func (c *command) endOrders(ids []manifest.Digest) error {
 	return c.folder.DropPlan()
 }
 
-// drop is a record by which the log has lost a key that had no shares.
-type drop struct {
-	at        mandate.Moment
-	isDiscard bool
-}
-
-// discardOf returns the record by which any folder's discard has withdrawn a key of an order, or nil.
+// discardOf returns the record by which any folder's discard has given up a validator of an order, or nil.
 func (c *command) discardOf(order folder.Order) (*drop, error) {
-	if c.State().LastMandate == order.After || !slices.ContainsFunc(order.ValidatorIDs, c.isUnlogged) {
+	if c.State().Time <= order.Since || !slices.ContainsFunc(order.Validators(), c.isLacking) {
 		return nil, nil
 	}
-	mandates, err := c.log.Mandates()
-	later := mandates[slices.IndexFunc(mandates, func(m *mandate.Mandate) bool { return m.Digest() == order.After })+1:]
-	if err != nil || !slices.ContainsFunc(later, func(m *mandate.Mandate) bool { return len(m.Withdraw) > 0 }) {
+	mayDiscard := func(m *mandate.Mandate) bool { return len(m.Withdraw)+len(m.Cancel) > 0 }
+	if has, err := c.hasMandate(order.Since+1, mayDiscard); !has {
 		return nil, err
 	}
 	drops, err := c.dropsOf(order)
@@ -126,45 +122,6 @@ func (c *command) discardOf(order folder.Order) (*drop, error) {
 		return &drops[at], err
 	}
 	return nil, err
-}
-
-// dropsOf returns those that have hit an order's keys since it was given.
-func (p *Pool) dropsOf(order folder.Order) (drops []drop, _ error) {
-	isOurs := map[manifest.Digest]bool{}
-	for _, id := range order.ValidatorIDs {
-		isOurs[id] = true
-	}
-	if was, err := p.wasEverOrdered(func(id manifest.Digest) bool { return isOurs[id] }); !was {
-		return nil, err
-	}
-	var before *poolstate.State
-	for event, err := range p.Events() {
-		if err != nil {
-			return nil, err
-		}
-		if before != nil && event.After.Count() < before.Count() {
-			withdraws := event.Entry.Mandate != nil && len(event.Entry.Mandate.Withdraw) > 0
-			for _, id := range order.ValidatorIDs {
-				if v := before.Validator(id); v != nil && v.Open != nil && event.After.Validator(id) == nil {
-					isByBar := v.ByDelegate() && slices.ContainsFunc(v.Open.Members, event.After.Placement.Barred) // see planner.Bars
-					drops = append(drops, drop{event.After.Time, withdraws && !isByBar})
-				}
-			}
-		}
-		if before = event.After; before.LastMandate == order.After {
-			drops = nil
-		}
-	}
-	return drops, nil
-}
-
-// wasEverOrdered reports whether any record, even a void one, orders such a key. That spares most callers a fold of the log.
-func (p *Pool) wasEverOrdered(matches func(validatorID manifest.Digest) bool) (bool, error) {
-	records, err := p.log.Records(p.State())
-	return err == nil && slices.ContainsFunc(records, func(r lane.Record) bool {
-		entry, err := poolstate.ReadEntry(p.State().Lane, r.Body)
-		return err == nil && slices.ContainsFunc(newKeysIn(entry), func(key mandate.NewKey) bool { return matches(key.ValidatorID) })
-	}), err
 }
 
 var errJobGivenUp = errors.New("the pool's owner has given up its validators since the request: a repeat of the request orders them again")
@@ -177,7 +134,10 @@ func (c *command) standFor(r Request) error {
 		return err
 	}
 	asked := cmp.Or(r.Asked, mandate.MomentOf(time.Now()))
-	order := folder.Order{ID: sha256.Sum256(fmt.Appendf(nil, "splitkey job %d %s", asked, r.Name)), ValidatorIDs: r.validatorIDs(c.State().Pool)}
+	order := folder.Order{
+		ID:           sha256.Sum256(fmt.Appendf(nil, "splitkey job %d %s", asked, r.Name)),
+		ValidatorIDs: slices.Concat(c.request.places...), Tries: mostTries, Since: asked,
+	}
 	noted := orders.Get(order.ID)
 	switch {
 	case noted != nil && noted.Ended != 0, orders.EndedAfter(asked, order.ValidatorIDs[0]):
@@ -185,11 +145,10 @@ func (c *command) standFor(r Request) error {
 	case noted != nil:
 		return nil
 	}
-	drops, err := c.dropsOf(order)
-	if err != nil || slices.ContainsFunc(drops, func(d drop) bool { return d.at > asked }) {
+	if drops, err := c.dropsOf(order); err != nil || len(drops) > 0 {
 		return cmp.Or(err, errJobGivenUp)
 	}
-	order.After = c.State().LastMandate
+	order.Since = c.State().Time
 	orders.Add(order)
 	return orders.Save()
 }

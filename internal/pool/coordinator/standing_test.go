@@ -54,6 +54,7 @@ func TestNoOldCopyOfTheOrdersUndoesADiscard(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
 				w.halfBatch()
 				w.ok(w.pool.Bar(w.Context(), []id{4}))
+				w.sendGuardianAway()
 				old := must(os.ReadFile(w.path("pool", name)))
 				w.equal("discarded", must(w.pool.Discard(w.Context())), 1)
 				w.ok(w.pool.Close())
@@ -64,6 +65,40 @@ func TestNoOldCopyOfTheOrdersUndoesADiscard(t *testing.T) {
 				w.equal("deposits", len(w.deposits("pool")), 1)
 			})
 		})
+	}
+}
+
+func TestAGuardiansDiscardOfDroppedKeysBindsEveryFolder(t *testing.T) {
+	t.Parallel()
+	for name, drop := range map[string]func(*world) error{
+		"bar":     func(w *world) error { return w.pool.Bar(w.Context(), []id{4}) },
+		"replace": func(w *world) error { return errorOf(w.pool.Replace(w.Context(), 4)) },
+		"revoke":  func(w *world) error { return errorOf(w.pool.Revoke(w.Context(), nil)) },
+		"a bar that withdraws nothing": func(w *world) error {
+			return w.order(mandate.Order{Placement: &mandate.PlacementChange{Bar: []id{4}}})
+		},
+	} {
+		for _, byDraft := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", by draft ", byDraft), func(t *testing.T) {
+				inWorld(t, 5, func(w *world) {
+					w.halfBatch()
+					w.ok(drop(w))
+					if w.copyFolder("other", folder.KeyFile); byDraft {
+						other := w.openOffline("other")
+						other.ForGuardian = true
+						w.ok(other.Apply(w.Context(), w.signOffline(errorOf(other.Discard(w.Context())))))
+					} else {
+						must(w.open("other").Discard(w.Context()))
+					}
+					w.nodes[4].start()
+					records := w.laneLength()
+					w.done(w.pool.Create(w.Context()))
+					w.refused("has given up 1 of the 2", lastError(w.pool.CreateBatch(w.Context(), "a")))
+					w.equal("what a second discard finds, records and deposits",
+						[]int{must(w.pool.Discard(w.Context())), w.laneLength(), len(w.deposits("pool"))}, []int{0, records, 1})
+				})
+			})
+		}
 	}
 }
 
@@ -93,9 +128,10 @@ func TestADiscardThatIsAppliedAgainLeavesALaterPlanOfTheSameBatch(t *testing.T) 
 
 func TestOnlyARequestAfterADiscardOrdersAJobAgain(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ isQueuedAgain, isDropped, isElsewhere, isOld bool }{
+	for _, c := range []struct{ isQueuedAgain, isDropped, isElsewhere, isOld, isUnsigned bool }{
 		{}, {isDropped: true}, {isElsewhere: true}, {isOld: true}, {isOld: true, isDropped: true},
 		{isQueuedAgain: true}, {isQueuedAgain: true, isDropped: true}, {isQueuedAgain: true, isElsewhere: true},
+		{isDropped: true, isElsewhere: true}, {isDropped: true, isUnsigned: true}, {isDropped: true, isUnsigned: true, isQueuedAgain: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			inWorld(t, 5, func(w *world) {
@@ -113,6 +149,9 @@ func TestOnlyARequestAfterADiscardOrdersAJobAgain(t *testing.T) {
 				}
 				if c.isQueuedAgain {
 					job = ask()
+				}
+				if c.isUnsigned {
+					w.sendGuardianAway()
 				}
 				discarding := w.pool
 				if c.isElsewhere {

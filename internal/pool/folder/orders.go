@@ -30,11 +30,17 @@ type orderBook struct {
 type Order struct {
 	ID           manifest.Digest      `codec:"1,id"`            // never used again, unlike a batch's name
 	ValidatorIDs []manifest.Digest    `codec:"2,validator_ids"` // an order that has ended keeps only the first
-	After        manifest.Digest      `codec:"3,after_mandate"` // the log's last mandate when it was given
+	Since        mandate.Moment       `codec:"3,since"`         // no record up to this block time, in Unix milliseconds, gives it up
 	Exchangeable bool                 `codec:"4,exchangeable"`  // no person has named its members
 	LeftOut      []cluster.OperatorID `codec:"5,left_out"`      // the operators that may take no member's place
 	Ended        mandate.Moment       `codec:"6,ended"`         // when it was given up, in Unix milliseconds, or zero
+	Tries        uint8                `codec:"7,tries"`         // how many of the ids in a row are one validator's, or zero for one
 	Unknown      codec.Unknown
+}
+
+// Validators returns the ids of each of the order's validators. Any one of them will do.
+func (o Order) Validators() [][]manifest.Digest {
+	return slices.Collect(slices.Chunk(o.ValidatorIDs, max(int(o.Tries), 1)))
 }
 
 // Orders joins the two copies of the book. An end in either counts, so an old copy brings no order back.

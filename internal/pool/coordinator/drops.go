@@ -1,0 +1,122 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/folder"
+)
+
+// This file reads from the log's records what has become of the new keys that its state has forgotten.
+
+// drop is a record that has closed a new key's move, or that has cancelled its mandate afterwards.
+type drop struct {
+	validatorID, mandate manifest.Digest
+	at                   mandate.Moment
+	isDiscard            bool
+}
+
+// drops returns, in the log's order, those that leave a validator with none of its ids in the log.
+// idsOf gives all ids of the validator that has one id, or none if it is of no interest.
+func (p *Pool) drops(idsOf func(manifest.Digest) []manifest.Digest) (drops []drop, _ error) {
+	if was, err := p.wasEverOrdered(func(id manifest.Digest) bool { return len(idsOf(id)) > 0 }); !was {
+		return nil, err
+	}
+	var ordered []manifest.Digest
+	var before *poolstate.State
+	for event, err := range p.Events() {
+		if err != nil {
+			return nil, err
+		}
+		var order mandate.Order
+		if event.Void == nil && event.Entry.Mandate != nil {
+			order = event.Entry.Mandate.Order
+		}
+		after := event.After
+		add := func(id, by manifest.Digest, isDiscard bool) {
+			if !slices.ContainsFunc(idsOf(id), func(id manifest.Digest) bool { return after.Validator(id) != nil }) {
+				drops = append(drops, drop{id, by, after.Time, isDiscard})
+			}
+		}
+		switch {
+		case order.Create != nil:
+			for _, key := range filter(order.Create.Keys, func(key mandate.NewKey) bool { return len(idsOf(key.ValidatorID)) > 0 }) {
+				ordered = append(ordered, key.ValidatorID)
+			}
+		case len(order.Cancel) > 0:
+			for _, d := range filter(drops, func(d drop) bool { return slices.Contains(order.Cancel, d.mandate) && !before.Cancelled(d.mandate) }) {
+				add(d.validatorID, d.mandate, true)
+			}
+		case before != nil && after.Count() < before.Count():
+			for _, id := range ordered {
+				if v := before.Validator(id); v != nil && v.Open != nil {
+					isByBar := v.ByDelegate() && slices.ContainsFunc(v.Open.Members, after.Placement.Barred) // see planner.Bars
+					add(id, v.Open.Mandate, len(order.Withdraw) > 0 && !isByBar)
+				}
+			}
+		}
+		before = after
+	}
+	return drops, nil
+}
+
+// dropsOf returns those that have taken one of an order's validators since it was given.
+func (p *Pool) dropsOf(order folder.Order) ([]drop, error) {
+	idsOf := map[manifest.Digest][]manifest.Digest{}
+	for _, ids := range order.Validators() {
+		for _, id := range ids {
+			idsOf[id] = ids
+		}
+	}
+	drops, err := p.drops(func(id manifest.Digest) []manifest.Digest { return idsOf[id] })
+	return filter(drops, func(d drop) bool { return d.at > order.Since }), err
+}
+
+// revivable returns the mandates whose dropped keys the log does not show as discarded, or would not after a withdrawal.
+func (p *Pool) revivable() (mandates []manifest.Digest, _ error) {
+	drops, err := p.drops(func(id manifest.Digest) []manifest.Digest { return filter([]manifest.Digest{id}, p.isUnlogged) })
+	last := map[manifest.Digest]drop{}
+	for _, d := range drops {
+		last[d.validatorID] = d
+	}
+	for _, d := range filter(drops, func(d drop) bool { return !d.isDiscard && d == last[d.validatorID] }) {
+		mandates = append(mandates, d.mandate)
+	}
+	for v := range p.State().Like(isUndealtByDelegate) {
+		if slices.ContainsFunc(v.Open.Members, p.State().Placement.Barred) { // its withdrawal will look like a bar's
+			mandates = append(mandates, v.Open.Mandate)
+		}
+	}
+	slices.SortFunc(mandates, func(a, b manifest.Digest) int { return slices.Compare(a[:], b[:]) })
+	return slices.DeleteFunc(slices.Compact(mandates), p.State().Cancelled), err
+}
+
+func isUndealtByDelegate(v *validator) bool { return v.ByDelegate() && v.Newest() == nil }
+
+func (p *Pool) isUnlogged(validatorID manifest.Digest) bool {
+	return p.State().Validator(validatorID) == nil
+}
+
+func (p *Pool) wasEverOrdered(matches func(validatorID manifest.Digest) bool) (bool, error) {
+	return p.hasMandate(0, func(m *mandate.Mandate) bool {
+		return m.Create != nil && slices.ContainsFunc(m.Create.Keys, func(key mandate.NewKey) bool { return matches(key.ValidatorID) })
+	})
+}
+
+// hasMandate reports whether any record from some time on, even a void one, has such a mandate.
+// That spares most callers a fold of the log.
+func (p *Pool) hasMandate(from mandate.Moment, matches func(*mandate.Mandate) bool) (bool, error) {
+	records, err := p.log.Records(p.State())
+	clock := anchor.NewClock(p.State().Definition.SpecWithGenesis(p.State().Genesis()))
+	return err == nil && slices.ContainsFunc(records, func(r lane.Record) bool {
+		if mandate.MomentOf(clock.Moment(r.Header.Time)) < from {
+			return false
+		}
+		entry, err := poolstate.ReadEntry(p.State().Lane, r.Body)
+		return err == nil && entry.Mandate != nil && matches(entry.Mandate)
+	}), err
+}
