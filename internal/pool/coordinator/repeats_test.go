@@ -52,8 +52,8 @@ func TestARepeatedDelegationKeepsItsCounts(t *testing.T) {
 func TestARepeatedCreationNamesEachFileOfTheLast(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		w.create(four)
-		must(w.planBatch("a", 2))
-		w.killBatch("a")
+		must(w.planBatch("b", 2))
+		w.killBatch("b")
 		w.plan(four)
 		files := w.done(w.pool.Create(w.Context())).DepositFiles()
 		w.done(w.pool.Create(w.Context()))
