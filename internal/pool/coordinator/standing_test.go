@@ -204,16 +204,19 @@ func TestNoBarOrReplacementSeatsAnOperatorThatThePlanLeavesOut(t *testing.T) {
 		"bar":     func(w *world) error { return w.pool.Bar(w.Context(), []id{4}) },
 		"replace": func(w *world) error { return errorOf(w.pool.Replace(w.Context(), 4)) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, 6, func(w *world) {
-				w.create([]id{1, 2, 3, 5})
-				w.ok(w.leavingOut(6).Plan([][]id{four}, planner.ValidatorOptions{Batch: "a"}))
-				w.sendGuardianAway()
-				w.ok(w.pool.Apply(w.Context(), w.signOffline(errorOf(w.pool.Create(w.Context())))))
-				w.reopen()
-				w.ok(remove(w))
-				w.equal("members", w.certificateOf(w.createBatch("a", 1).Keys()[0]).Members.IDs(), []id{1, 2, 3, 5})
+		for leftOut, spare := range map[id]id{5: 6, 6: 5} {
+			t.Run(fmt.Sprint(name, " without ", leftOut), func(t *testing.T) {
+				inWorld(t, 6, func(w *world) {
+					w.create([]id{1, 2, 3, 5})
+					w.ok(w.leavingOut(leftOut).Plan([][]id{four}, planner.ValidatorOptions{Batch: "a"}))
+					w.sendGuardianAway()
+					w.ok(w.pool.Apply(w.Context(), w.signOffline(errorOf(w.pool.Create(w.Context())))))
+					w.reopen()
+					w.ok(remove(w))
+					w.sendGuardianAway()
+					w.equal("members", w.certificateOf(w.createBatch("a", 1).Keys()[0]).Members.IDs(), []id{1, 2, 3, spare})
+				})
 			})
-		})
+		}
 	}
 }
