@@ -13,8 +13,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
@@ -152,6 +154,38 @@ func TestAFallbackThatHangsCostsTheBooksNoEpoch(t *testing.T) {
 	virtual.Run(t, virtual.Options{Scenario: richChain}, func(n *virtual.Network) {
 		must(0, n.Lab.Prune(n.T.Context(), true))
 		n.Pool.AddSpare().Use(virtual.On("/rewards/blocks/", holdBack))
+		dir := n.T.TempDir()
+		stop := serveAccounts(n, dir)
+		n.RunTo(38)
+		stop()
+		r := reportAccounts(n, dir, epochQuery(accounts.ByValidator, epochAt(n, 0), epochAt(n, 20)))
+		if err := reconcile.Check(r, must(n.Lab.Books(n.T.Context(), r.From, r.To))); err != nil {
+			n.T.Error(err)
+		}
+	})
+}
+
+func TestAFallbackWritesNothingUnderTheFirstNodesName(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: richChain}, func(n *virtual.Network) {
+		slowly := func(delay time.Duration) virtual.Middleware {
+			return virtual.On("/rewards/attestations/", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+				time.Sleep(delay)
+				next.ServeHTTP(w, r)
+			})
+		}
+		n.Pool.Node.Use(slowly(time.Second))
+		spare := n.Pool.AddSpare()
+		spare.Use(slowly(2 * time.Second))
+		spare.Use(virtual.On("/rewards/blocks/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			w.WriteHeader(http.StatusInternalServerError)
+		}))
+		spare.Use(rewriting(func(f field, truth any) any {
+			if gwei, err := strconv.Atoi(fmt.Sprint(truth)); err == nil && gwei > 10 && strings.HasSuffix(f.part, ".target") {
+				return strconv.Itoa(gwei - 10)
+			}
+			return truth
+		}))
 		dir := n.T.TempDir()
 		stop := serveAccounts(n, dir)
 		n.RunTo(38)

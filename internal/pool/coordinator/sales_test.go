@@ -37,3 +37,20 @@ func TestABuyerBeginsWithTheValidatorsNewFeeRecipient(t *testing.T) {
 		w.equal("the buyer's first epoch", must(w.pool.Customers()).Terms(sold.ValidatorID)[1].From, first)
 	})
 }
+
+func TestASaleWhoseDraftIsDroppedBeginsWithTheOrderedRecipient(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{Customer: "seller"}))
+		w.done(w.pool.Create(w.Context()))
+		sold := w.certificates()[0]
+		sale := fmt.Sprintf("pubkey,customer,fee_recipient\n%v,buyer,%v", sold.PublicKey, duty.Address{0x55})
+		changes := w.changesIn(sale)
+		w.reopenOffline()
+		_, err := w.pool.ApplySettings(w.Context(), changes, coordinator.SettingsEpochs{})
+		w.equal("drafted", coordinator.IsHandedOn(err), true)
+		w.reopen()
+		w.ok(w.pool.ReadLog(w.Context()))
+		first := must(w.pool.ApplySettings(w.Context(), w.changesIn(sale), coordinator.SettingsEpochs{}))
+		w.equal("the buyer's first epoch", must(w.pool.Customers()).Terms(sold.ValidatorID)[1].From, first)
+	})
+}

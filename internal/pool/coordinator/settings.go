@@ -96,6 +96,11 @@ func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next
 		recipientFrom[change.ValidatorID] = policiesFrom
 	}
 	return p.folder.DecideCustomers(func(book customers.Book) {
+		for id, begins := range recipientFrom { // a draft that was never signed may have dated the buyer
+			if terms := book.Terms(id); from == nil && begins > 0 && len(terms) > 0 && terms[len(terms)-1].From > begins {
+				book.Assign(id, customers.Term{From: begins, Name: book.Latest(id)}, now)
+			}
+		}
 		for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.Customer }) {
 			id := change.ValidatorID
 			begins := max(next, recipientFrom[id])

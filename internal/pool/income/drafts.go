@@ -115,6 +115,9 @@ func (s *source) advance(ctx context.Context, epoch duty.Epoch, indices []duty.V
 	}
 	whole := *d
 	whole.Attested, whole.Income.Validators = true, slices.Clone(d.Income.Validators)
+	if d.Node != s.past.Name() { // what two nodes have given must neither replace nor outweigh the lender's own reading
+		whole.Node, whole.IsOdd = s.past.Name(), true
+	}
 	readRest := func(ctx context.Context, d *draft) error {
 		return cmp.Or(s.readAttestations(ctx, d), s.readWeights(ctx, d))
 	}
