@@ -129,7 +129,7 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 		return "before that leaf's period began"
 	}
 	for _, start := range r.faults[u.From].Where(startedSince) {
-		if bar := r.barToRegaining(v, u, start.ToMS); bar != "" {
+		if bar := r.barToRegaining(v, u, start, bornMS); bar != "" {
 			return "though it had started since that leaf's period began, and " + bar
 		}
 	}
@@ -137,8 +137,8 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 }
 
 // barToRegaining returns why a partial's sender cannot have had each other member's word on its leaf since a start, or "".
-func (r *run) barToRegaining(v *validator, u record.Use, startMS int64) string {
-	start := r.slotAt(startMS)
+func (r *run) barToRegaining(v *validator, u record.Use, kill scenario.Fault, bornMS int64) string {
+	startMS, start := kill.ToMS, r.slotAt(kill.ToMS)
 	wordsFrom := start + 1
 	if u.Kind != duty.KindProposal.String() && u.Kind != duty.KindEnvelope.String() {
 		wordsFrom += duty.Slot(r.cluster.SlotsPerEpoch)
@@ -150,11 +150,19 @@ func (r *run) barToRegaining(v *validator, u record.Use, startMS int64) string {
 		if id == u.From || r.byzantine[id] || !slices.Contains(v.generationAt(r.chain.EpochOf(start)).Operators, id) {
 			continue
 		}
-		wasDown := func(f scenario.Fault) bool {
-			return f.Do == scenario.Kill && f.FromMS+graceMS < startMS && u.AtMS < f.ToMS
+		wasSilent := func(f scenario.Fault) bool {
+			isMute := f.Do == scenario.Kill || f.Do == scenario.Pause || f.CutsOff(u.From, scenario.DirectionOut)
+			return isMute && f.FromMS+graceMS < startMS && u.AtMS < f.ToMS
 		}
-		if slices.ContainsFunc(r.faults[id], wasDown) {
-			return fmt.Sprintf("operator %d has been down ever since", id)
+		if slices.ContainsFunc(r.faults[id], wasSilent) {
+			return fmt.Sprintf("operator %d has been silent ever since", id)
+		}
+		// Two members that were down together each need the other's word first.
+		wasDownToo := func(f scenario.Fault) bool {
+			return f.Do == scenario.Kill && f.FromMS+graceMS < startMS && max(kill.FromMS, bornMS)+graceMS < f.ToMS
+		}
+		if slices.ContainsFunc(r.faults[id], wasDownToo) {
+			return fmt.Sprintf("operator %d has lost it too", id)
 		}
 		knowsOfUse := func(earlier record.Use) bool {
 			forgot := func(f scenario.Fault) bool { return f.LosesDisk() && earlier.AtMS <= f.ToMS && f.ToMS <= u.AtMS }

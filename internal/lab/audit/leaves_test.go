@@ -78,6 +78,18 @@ func TestEachMisuseOfALeafIsFound(t *testing.T) {
 			append(restart, scenario.Fault{Operator: 4, Do: scenario.Kill, ToMS: 200_000}),
 			[][]record.Use{signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf},
 		},
+		"older than a start beside a paused member": {
+			append(restart, scenario.Fault{Operator: 4, Do: scenario.Pause, ToMS: 200_000}),
+			[][]record.Use{signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf},
+		},
+		"older than a start beside an unheard member": {
+			append(restart, scenario.Fault{Operator: 4, Do: scenario.Partition, Side: []uint32{4}, ToMS: 200_000}),
+			[][]record.Use{signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf},
+		},
+		"older than two absences at once": {
+			append(restart, scenario.Fault{Operator: 2, Do: scenario.Kill, FromMS: 30_000, ToMS: 40_000}),
+			[][]record.Use{signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf},
+		},
 		"older than a start, and used by another": {
 			restart, [][]record.Use{signs(duty.KindProposal, 2, blockLeaf, 2, 1, 2), signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf},
 		},

@@ -161,8 +161,7 @@ func TestABlockThatShowsNoPaymentToItsFeeRecipientIsNamedAndWorthNothing(t *test
 		if want[accounts.BuilderValue] == 0 {
 			n.T.Fatal("no builder has paid")
 		}
-		n.Pool.Node.Use(editCall("eth_getBalance", func(answer virtual.Object) { answer["result"] = "0x0" })) // nothing arrives
-		for name, fields := range map[string][]string{"to a stranger": {"to"}, "through a contract": {"from", "to"}} {
+		expectUnpaid := func(name string, fields ...string) {
 			remove := n.Pool.Node.Use(showStrangerInPayments(fields...))
 			dir := n.T.TempDir()
 			reportAccounts(n, dir, query)
@@ -174,5 +173,9 @@ func TestABlockThatShowsNoPaymentToItsFeeRecipientIsNamedAndWorthNothing(t *test
 				n.T.Errorf("builders pay %s: %v, with %v unpaid (%v); the honest ones gave %v", name, got, r.Unpaid, r.Err(), want)
 			}
 		}
+		expectUnpaid("to a stranger, while our balance grows", "to")
+		n.Pool.Node.Use(editCall("eth_getBalance", func(answer virtual.Object) { answer["result"] = "0x0" })) // nothing arrives
+		expectUnpaid("to a stranger", "to")
+		expectUnpaid("through a contract", "from", "to")
 	})
 }

@@ -16,10 +16,14 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
+func withEmptyVault(dir string, password vault.Password) *operator {
+	contents := sharedb.NewContents(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), manifest.OperatorRecord{})
+	return &operator{dir: dir, shareDB: testpool.Must(sharedb.Create(testpool.Must(disk.OS(dir)), password, vault.Light, contents))}
+}
+
 func TestARestartLeavesTheNextWorkerItsVaultAndItsPools(t *testing.T) {
 	dir, password := t.TempDir(), vault.PasswordOf("for tests only")
-	contents := sharedb.NewContents(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), manifest.OperatorRecord{})
-	o := &operator{dir: dir, shareDB: testpool.Must(sharedb.Create(testpool.Must(disk.OS(dir)), password, vault.Light, contents))}
+	o := withEmptyVault(dir, password)
 	keys, pools := filepath.Join(dir, sharedb.File), filepath.Join(dir, PoolsDir)
 	expect := func(harm error, want string) {
 		t.Helper()
@@ -33,4 +37,14 @@ func TestARestartLeavesTheNextWorkerItsVaultAndItsPools(t *testing.T) {
 	}
 	expect(os.WriteFile(keys, testpool.Must(o.shareDB.Copy(nil)), 0o600), "not the file that the operator has saved")
 	expect(os.WriteFile(filepath.Join(pools, "cut.json"), []byte("{"), 0o600), "would not serve each pool")
+}
+
+func TestARestartIsRefusedWhileTheDataFolderLeadsNowhere(t *testing.T) {
+	o := withEmptyVault(t.TempDir(), vault.PasswordOf("for tests only"))
+	if err := errors.Join(o.checkFiles(), os.Symlink(filepath.Join(o.dir, "unmounted"), filepath.Join(o.dir, DataDir))); err != nil {
+		t.Fatal(err)
+	}
+	if err := o.checkFiles(); err == nil || !strings.Contains(err.Error(), "unmounted") {
+		t.Errorf("got %v, want the missing folder named", err)
+	}
 }

@@ -25,7 +25,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 )
 
-var drawnPools = flag.Int("pools", 100, "how many pools TestDrawnPoolsPassTheCheckOnlyIfAllStakeCrosses draws")
+var drawnPools = flag.Int("pools", 400, "how many pools TestDrawnPoolsPassTheCheckOnlyIfAllStakeCrosses draws")
 
 // depositor keeps deposits in a queue, which the simulated chain lacks, and has the rig's node show it.
 type depositor struct {
