@@ -1475,12 +1475,12 @@ Additions, renames and new signatures are left out. No test was deleted, and no 
 
 | Test | Change | Verdict |
 |---|---|---|
-| Mutants `migrate-halts-nothing`, `halt-waits-for-a-view` | They name a unit test, since a halt now has two layers | **Weaker, not mended.** No mutant shows that `TestNoRestartRestoreOrVouchRevivesAHaltedKey` or `TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover` can fail |
-| `TestDrawnUpgrades` (new), after seed 1100 failed | A confirmed halt binds only the logged committee | **Weaker.** Other holders' votes count under S544, which is open and marked |
-| `TestDrawnUpgrades`, after seed 1471 failed | The excuse for two committees needs only a move that the log lacks, and no fork or takeover | **Weaker.** Only the judge changed. The overlap is real and counts under S544, whose marked test stages only the halt |
-| `TestScriptAPoolOfTheThirdReleaseUpgradesOneByOne` (new) | Its final stop was taken out after 638 of 640 duties landed | **Weaker.** That the two misses were the stopped key's is inferred, not shown |
+| Mutants `migrate-halts-nothing`, `halt-waits-for-a-view` | They name a unit test, since a halt now has two layers | Weaker, and [mended](#the-tests-of-upgrades-mended): two mutants now remove both layers, against the tests of whole operators |
+| `TestDrawnUpgrades` (new), after seed 1100 failed | A confirmed halt binds only the logged committee | Weaker, and [mended](#the-tests-of-upgrades-mended): the excuse is gone |
+| `TestDrawnUpgrades`, after seed 1471 failed | The excuse for two committees needs only a move that the log lacks, and no fork or takeover | Weaker, and [mended](#the-tests-of-upgrades-mended): the excuse is gone |
+| `TestScriptAPoolOfTheThirdReleaseUpgradesOneByOne` (new) | Its final stop was taken out after 638 of 640 duties landed | Weaker, and [mended](#the-tests-of-upgrades-mended): the stop is back |
 | `TestEachReleasesFoldersOpenSignMigrateAndReshare` | Idle folders had to sign after the upgrade. They must now sign nothing until the migration, say so, and sign after it | **Weaker in liveness**, by design. Stricter in safety |
-| `TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded` | The folder's copy gets the new hot key. Since `c5e6d565` the untouched copy is tried first | **Slightly weaker.** That first status may fail for any reason, if it does not say "NOT MIGRATED" |
+| `TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded` | The folder's copy gets the new hot key. Since `c5e6d565` the untouched copy is tried first | Weaker, and [mended](#the-tests-of-upgrades-mended): that first status must fail for its hot key |
 | `TestFsyncCompletesBeforeThePartialIsWritten` | It ignores what is sent before the first slot, when links open (T736) | **Slightly weaker.** As strict in each slot with duties |
 | The helper `migrate` in `lab/released` | Two records for one, with the epilogue | Weaker, and restored: the opening must be final |
 | `TestMembersThatUpgradeTogetherWithNoExecutionNodeSign` | It had come to fail because its folders lay idle. It now starts after one epoch | Weaker, and restored |
@@ -1512,7 +1512,7 @@ K12 is no bug. Without a flag, a repeat and a second order are the same command 
 
 ## The tests of upgrades, mended
 
-Their author wrote this table. It answers five rows of [Since v0.3.0](#since-v030).
+Their author wrote this table. It answers five rows of [Since v0.3.0](#since-v030). The next section has its second reading.
 
 | Test | Now |
 |---|---|
@@ -1522,3 +1522,98 @@ Their author wrote this table. It answers five rows of [Since v0.3.0](#since-v03
 | Mutants `halt-has-no-guard`, `halt-has-no-guard-after-a-restart` | Each removes both guards of a halt, and a test of whole operators catches it |
 | `TestFoldersThatAreUpgradedAtOnceSignBeforeTheMigration` | It also runs on v0.1.0, where it failed as written. A lone image of v0.1.0 plans with no start check, so its plans cannot show recent use. That case demands no vote, advice to migrate, and every vote after a vouch |
 | `TestAPoolMigratesWithoutHalfOfItsWitnesses` | It had stand-ins and no guardian. It now runs whole operators, which must also sign and reshare |
+
+## Since 9d21bc3f
+
+A model that wrote none of the changes read each one to an existing test, helper, judge, simulated node, model, mutant and script, and the changes to the manual.
+It also read the later edits of tests that are new in this span. The last commit read is `5ff7e99a`. No scenario file or walk-through has changed.
+
+### Weaker, and tightened by the reader
+
+These repairs have had no second reader.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestARestartIsRefusedWhileTheDataFolderLeadsNowhere` | **Deleted** in `21e682ad`, when a new test took its file. It is the test of [M739](../bugs/M739.md) | It is back, with a real vault, and passes. It catches the mutant `restart-with-no-data-folder` |
+| The audit's `WrongLeaf`; `TestEachMisuseOfALeafIsFound` | It had to allow a regained leaf ([M860](../bugs/M860.md)). But it also allowed one beside a member that was paused or cut off throughout, or was down at the same time | It finds those three. **Still weaker:** the record has no words, so it cannot see that one is missing where all could have come. `ReusedLeaf` and `DoublePartial` are unchanged |
+| `TestABlockThatShowsNoPaymentToItsFeeRecipient…` | Its case "through a contract" contradicted [W786](../bugs/W786.md), and rightly got a balance of zero. But so did "to a stranger" | The stranger's case also runs as before, with a growing balance |
+| Mutant `a-start-clears` | It got a new seed, after the old one ceased to catch it. The bug and the check are the same, and about 1 seed in 2,800 shows it | The new seed catches it. `view-with-a-switch-clears` plants the same bug against a test with no seed |
+| `TestDrawnPoolsPassTheCheckOnlyIfAllStakeCrosses` (new) | After it failed, the share of pools that must reach its judge fell from a fifth to a twentieth | It draws 400 pools for 100, so 20 must reach the judge again |
+
+### Weaker, and left so
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestFoldersThatAreUpgradedAtOnce…`, on v0.1.0 | The new case failed, and now demands no vote until a vouch | **Weaker in liveness** than v0.3.0, where such folders signed. To pass them would reopen [S503](../bugs/S503.md), and the manual sends v0.1.0 through v0.2.0. The case of v0.2.0 is unchanged |
+| `TestACeremonyBearsARestoreAtThePledge` | It lost its mark, and gained a meeting that may fail | **Weaker by one meeting**, which an unchanged test of safety wants to fail. Stricter in demanding the first certificate |
+| `TestWhatShowsAKeyOfTheOldLogInRecentUse` | Another committee's plan now passes a queued key ([M547](../bugs/M547.md)) | **Weaker in safety.** A new test holds a restored disk. But for a restore of the vault alone, or under an earlier release, any key's plan now hides it. That is listed under [S515](../bugs/S515.md), whose marked test does not stage it |
+
+### As strict
+
+| Test | Why |
+|---|---|
+| `replaceAndStop` and `expectNoneMissed` in `e2e` | The old count wanted votes of a stopped key, if the command returned late. That key now owes every vote up to its exported history, and may have no later one. The others are counted for longer |
+| `TestAnOperatorWhosePeersAreDeadBlamesNoBeaconNode` | Only its mark is gone. It shows less than its name says: the misses precede the kills, and the fix gives them another reason ([W966](../bugs/W966.md)) |
+| `TestAnOperatorThatImportsItsOwnExportAttestsWithoutFinality`, deleted | Its premise was that the command asks nothing. `TestWithoutFinalityAnOwnExportIsImportedOnlyIfConfirmed` holds that it asks, and catches the new mutant `history-with-an-unjustified-source`. A confirmed import still costs the votes |
+| `TestAKeyThatAnEarlierReleaseImportedHasAClaim…` | A real second pool must be refused, where one address was read |
+| `TestASlowFallbackHoldsUpNoSecondReading` | It times the call that now precedes a signature, with the same limit, for both readings |
+| `TestAProposerOfTwoSlotsHasItsNewFeeRecipient…` | It says when the first block is built, and also demands the old recipient before that. A test of whole operators has the real path |
+| `TestRestartedMembersWithThreeHeadsStillAttest` | Its nodes answer the new question, and it demands the right index. A node with no past blocks still costs the vote |
+| `TestMigration`; mutant `view-old-release-for-ever`, deleted | Both demanded [M514](../bugs/M514.md). The moved key must now stay uncleared, and `view-old-release-is-anybody` plants the new rule's bug |
+| `TestOnlyAMemberThatWatchedPassesAKey…` | Archive nodes leave the sighting as the only thing that holds the members |
+| `TestEachCureForAThiefsAttemptsWorks` | It blocks the command that can still be blocked, and both must succeed after a cure |
+| `TestWhatWaitsIsNotCalledMissing`, `TestOnlyASignedDepositInTheQueueCounts`, `TestTheEngineHearsOfAHalt…`, `TestInAnOutageNoBackup…`, `TestABuildersPaymentIsToldFromFees`, `TestARenewedTargetPassesAStoppedSourceOn`; `migrateTo`, `otherPool`, `notInVirtualTime` and the rig of `pool/requests` | New names, fields or fixtures, with the same demands. The rig leaves out the stopped validators that the pool leaves out |
+| `model/chainlog` | `passes_strangers` binds more readers, and `outlasts_a_stall` must now hold. The looser start check has five controls. No bound has changed. The members' claim is modelled as the one cell, so the model says nothing of two claims side by side |
+| `model/startcheck`, `model/xmss` | New rules with their controls. The old controls, seeds and bounds stay |
+| The simulated chain, ledger and nodes | More answers. The simulation's node keeps no past blocks, so no seed reaches the fix of [M152](../bugs/M152.md) |
+| Twelve mutants that follow moved code; `overdue-by-the-final-block` (new) | The same bugs and tests. The last names a unit test, since its first test did not reach that line |
+| `consolidates-into-a-lost-key-before-izar-adapted.py`, `consolidation-gives-income-to-another-customer-adapted.py` | Each takes a refusal that names the cause, as its original meant to. The verdicts are unchanged |
+| The tests of L963, M185, M512, M514, M547, M859, M860, M990, P589, S550, S961, S962, W511, W513, W548, W549, W784 to W787 and W789 | Their marks are gone, and no demand with them |
+| The first tests of L631, M25, M162, M165, M180, P911, S544 and S578 | The same. Each bug's rest has a new marked test |
+| The Makefile; twelve tests in virtual time | One more sweep; they run side by side |
+
+### Stricter
+
+- The judge of `TestDrawnUpgrades`, the audit's `forLanes` with its test, `expectTheBooks`, and "old disks" in `interop --life` have each lost an excuse. The last has not been run since.
+- `TestAProvedCheatGetsNoNewSeat` has one more case, from `30fa7fa1`, and catches `cheat-is-dealt-a-seat`.
+- The two mutants `halt-has-no-guard…` were run again, and whole operators catch both.
+- These have more demands: the three releases' scripts in `e2e`, `TestIzarKeysSignBlocksAgainInThePeriodAfterAMove`, `TestASpareOnABadChain…`, `TestAnOperatorIsNotSoundIfItMayFailUnseen`, `TestNoStakeGoesToAnotherCustomer`, and the lists of samples and concerns.
+- The record driver's `check.py` holds both columns of the payouts to the chain's books. It keeps a generation's earlier first epoch, and a new rule reports the view that moved it. That rule has one breach, which is [a lead](cases/record/leads.md) with no marked test.
+
+### Promises that have narrowed
+
+None of the five promises of [safety.md](../../docs/safety.md) has changed. These conditions have:
+
+| Condition | Why |
+|---|---|
+| A balancer that gives only the first call to a stale node counts as lying | It is the rest of [S962](../bugs/S962.md), and has no marked test |
+| An abandoned fork deceives 1 more start in 1,500, beside an overdue switch | The fix of [M185](../bugs/M185.md) pays for duties with that |
+| Before a migration, members that lie or have missed a move count towards the 2f + 1 | The old words claimed too much. [S515](../bugs/S515.md) is marked |
+| A repeated doppelganger check can need an archive node or a second import; an unmigrated key needs a lease | The costs of [S961](../bugs/S961.md) and [S544](../bugs/S544.md), in liveness |
+| Payouts can fail until a flag names an account's owner | They guessed before |
+
+## Checks that had stayed weaker at v0.3.0
+
+The same reader went through what had been weakened, or not read again, from `943b0e31` to `9dc43b6c`. Its two repairs have had no second reader.
+
+| What | Verdict |
+|---|---|
+| A hung or workerless keeper counts as running | Hides [S578](../bugs/S578.md), which is marked. The assumption now ends after a minute |
+| True execution nodes, no reverted finality, no image of an older release | The last hides [S545](../bugs/S545.md), which is marked. The others are **still weaker**, as the price of a log on the chain |
+| A member that awaits its start check, or lacks an execution node, is faulty | Hides [M942](../bugs/M942.md) and [M250](../bugs/M250.md), which are marked. **Still weaker** for a missing execution node |
+| A switch alone can strand a key | Hides [C541](../bugs/C541.md), which is marked |
+| A second import's history is not promised until the command succeeds | **Still weaker**, with no mark. [S128](../bugs/S128.md) argues that no member can tell |
+| No change works without finality | **Still weaker**, by design |
+| `interop --life`, "old disks" | As strict again, since [W511](../bugs/W511.md) is fixed. It has not been run |
+| `all-duties-across-izar.yaml`, and the audit's excuse for blocks after a start | Hides M250 and [M1160](../bugs/M1160.md), which are marked. The excuse is narrower now |
+| The histories' judge of `pool resume` | **Still weaker.** It does not ask how slow a clock is |
+| `same_terms` and `nothing_stranded`; `TestWhenAPoolMayMigrate` | **Still weaker** |
+| `TestAMemberWithNoBeaconNode…`, `TestTheAdviceOnAnotherPoolsPendingShare…`, the audit after a DKG | **Still weaker** |
+| Mutant `envelope-is-not-waited-for` | As strict again: `last-call-is-at-once` plants its first bug, and a test of the engine catches it |
+| Mutant `second-start-forgets-the-block` | **Still weaker.** No seed shows that it ends in a slashing |
+| `HostileFields` lacks the start check's frames | Mended in part: `TestHostileFieldsNeitherPassNorHoldUpAStart` sends 84 such frames, from a member and a stranger. They reach real checkers and log keepers, but no whole operator |
+| The rewritten tests of `keys/poolstate` and `node/keymanager`, and the deleted ones of takeovers | **Still not read** but by their names |
+| `TestTheBudgetOfADuty` | **Still weaker.** The threads were cut after a failure, and on 32 a duty can exceed the budget by 2%. It has no fault, and guards a cost |
+| `make old-disks`, `make large-old-disks` | **Still weaker.** The first form could not pass, since only `devnet run` holds ceremonies. So only that command tries lost disks with a ceremony's keys in those scenarios |
+| `bench/restarts.sh` | As strict. The scenario format refuses `only: worker` for the kills that it leaves alone, and they still happen |
+| The drivers of the 11th to 13th checks | **Cannot be read**, since they were not kept. The [record driver](cases/record/driver/README.md) is kept, and has been read |
