@@ -1594,7 +1594,7 @@ None of the five promises of [safety.md](../../docs/safety.md) has changed. Thes
 
 ## Checks that had stayed weaker at v0.3.0
 
-The same reader went through what had been weakened, or not read again, from `943b0e31` to `9dc43b6c`. Its two repairs have had no second reader.
+The same reader went through what had been weakened, or not read again, from `943b0e31` to `9dc43b6c`. Its three repairs have had no second reader.
 
 | What | Verdict |
 |---|---|
@@ -1610,7 +1610,7 @@ The same reader went through what had been weakened, or not read again, from `94
 | `same_terms` and `nothing_stranded`; `TestWhenAPoolMayMigrate` | **Still weaker** |
 | `TestAMemberWithNoBeaconNode…`, `TestTheAdviceOnAnotherPoolsPendingShare…`, the audit after a DKG | **Still weaker** |
 | Mutant `envelope-is-not-waited-for` | As strict again: `last-call-is-at-once` plants its first bug, and a test of the engine catches it |
-| Mutant `second-start-forgets-the-block` | **Still weaker.** No seed shows that it ends in a slashing |
+| Mutant `second-start-forgets-the-block` | As strict again: `second-start-votes-twice` plants the same bug, and seed 3000000073 ends in a double vote |
 | `HostileFields` lacks the start check's frames | Mended in part: `TestHostileFieldsNeitherPassNorHoldUpAStart` sends 84 such frames, from a member and a stranger. They reach real checkers and log keepers, but no whole operator |
 | The rewritten tests of `keys/poolstate` and `node/keymanager`, and the deleted ones of takeovers | **Still not read** but by their names |
 | `TestTheBudgetOfADuty` | **Still weaker.** The threads were cut after a failure, and on 32 a duty can exceed the budget by 2%. It has no fault, and guards a cost |
