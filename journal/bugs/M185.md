@@ -1,6 +1,6 @@
 # M185: a committee that restarted while its switch was overdue signed nothing until the handover
 
-**Status.** Fixed for a switch that is not justified, and for a start that keeps its pass. An unproven start beside a justified switch is [M942](M942.md).
+**Status.** Fixed for a start that keeps its pass. Open, and marked, for one that the keeper does not prove.
 
 **Found by** [the eleventh check](../evidence/eleventh-check.md), which lost 18 eligible votes.
 
@@ -8,7 +8,9 @@
 
 **Cause.** A restored member cannot tell from the log whether it has handed over.
 
-**Fix.** A handover needs finality, and a checkpoint is justified an epoch before it is final. So a switch does not count if the member and 2f others each find, as of the start epoch, that no justified checkpoint has it. A [proven start](../decisions/kept-pass.md) keeps a pass from before the switch was due in any case.
+**Fix.** A [proven start](../decisions/kept-pass.md) keeps a pass from before the switch was due.
+
+**A second fix was built and taken out.** Commit 85c775dd has it, with its model and controls. A handover needs finality, and a checkpoint is justified an epoch before it is final. So a switch does not count if the member and 2f others each find, as of the start epoch, that no justified checkpoint has it.
 
 | Simpler rule | Why it slashes | Control in `model/chainlog` |
 |---|---|---|
@@ -17,8 +19,6 @@
 | The beacon node's head may be old | A stuck node shows no justification | `oldStall` |
 | The head is busy, as for a view | A fork may have been left an epoch later than one that lacks the switch | `sparseStall` |
 
-The head must therefore be busy since the epoch before the start, with an eighth of an epoch's blocks to spare. By the binomial distribution, a given head of a fork with a third of the stake has that under 1 time in 1,500.
+The head must therefore be busy since the epoch before the start, with an eighth of an epoch's blocks to spare. By the binomial distribution, a given head of a fork with a third of the stake has that under 1 time in 1,500. That cured the test, but it added to the odds that a restored member signs for a key that has moved. No duty is worth that.
 
-**Cost.** An optional field in the answer to a start, which v0.3.0 ignores and does not give. While a view has records that are not final, each answer takes up to four small requests.
-
-**Tests.** `TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn`, `TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue`, `TestASwitchThatOnlySeemsOverdueClearsNoRestoredMember`, `TestARecordIsUnjustifiedOnlyPastTheCheckpointOfABusyChain`, and the mutants whose names begin with `overdue-`.
+**Tests.** `TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn` is marked. `TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue` has the fix, and `TestASwitchThatOnlySeemsOverdueClearsNoRestoredMember` what any other must keep.

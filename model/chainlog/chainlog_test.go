@@ -117,6 +117,7 @@ func TestAssumptions(t *testing.T) {
 	expect(t, "a liar, and two are restored on a busy dead fork", one(withSeats(busy, busy, restorable)), noOverlap)
 	expect(t, "a liar, and two go back to the old program", one(withSeats(goesBack, goesBack, restorable), migrating), noOverlap)
 	expect(t, "a liar, one with the old program, and one that is both", one(withSeats(goesBack, both, restorable), migrating), noOverlap)
+	expect(t, "finality stops after a switch, and members restart", one(func(w *world) { w.wantsStalls = true }), outlastsAStall)
 	expect(t, "the owner imports twice, and its node lies", imports{counts: 5, lyingNode: true}, oneCommittee)
 }
 

@@ -89,7 +89,7 @@ func (w world) chainSteps(s state, take func(state, label)) {
 	with := func(l poolLog, text label) {
 		if l != s.log {
 			next := s
-			next.log, next.finalisedNow = l, s.finalisedNow || w.stallByFinality && l.reach > s.log.reach
+			next.log = l
 			take(w.settle(next), text)
 		}
 	}

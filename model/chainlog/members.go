@@ -12,8 +12,6 @@ type node uint8
 const (
 	// stale: a true answer of any age. A head may also be one that a reorg of up to two epochs has dropped.
 	stale node = iota
-	// stuckFinal: the same, and the execution node's finalised block stands still, as behind a cache.
-	stuckFinal
 	// deadFork: what it calls final is final, but its head may lack anything. That head is fresh, and not busy.
 	deadFork
 	// busyFork: the same, with blocks in half of the slots. That takes luck, or a leak of days.
@@ -75,7 +73,6 @@ type world struct {
 	earlyPlans    bool // the others' plans for the start epoch clear
 	noHead        bool // only final readings count
 	alwaysReads   bool // a running member needs a fresh reading for each epoch
-	stallRules
 
 	// The handover.
 	noCertificate bool // the successors begin at the first epoch, on the log alone
@@ -128,7 +125,6 @@ type state struct {
 	certificates [maxSwitches]certificate // the earliest, by the generation that each ends
 	rivals       bool                     // one generation has certificates for two successors
 	dropped      bool                     // the pending shares of the first writer's first switch
-	finalisedNow bool                     // with stallByFinality: the reach has grown in this epoch
 	newest       int8                     // the newest generation that has been able to sign
 	signers      uint8                    // the generations that have been able to sign in this epoch
 }
@@ -183,7 +179,7 @@ func (w world) headView(s state, m member, generation int) bool {
 
 // clearsHonestly is the start check, with nodes that are current, and with no help from a liar.
 func (w world) clearsHonestly(s state, m member, generation int, heads bool) bool {
-	hasView := w.finalView(s, m, generation, s.log.reach) || heads && (w.headView(s, m, generation) || w.showsStall(s, stale, m, generation))
+	hasView := w.finalView(s, m, generation, s.log.reach) || heads && w.headView(s, m, generation)
 	return hasView && len(w.seats)-1 >= w.peers()
 }
 
@@ -232,7 +228,7 @@ func (w world) mayView(s state, i int, asker member, generation int) bool {
 			return true
 		}
 	}
-	return w.headView(s, asker, generation) || w.showsStall(s, w.seats[i].node, asker, generation)
+	return w.headView(s, asker, generation)
 }
 
 // mayClear is the start check. The old program goes by its witnesses, of which only liars and old programs answer.
@@ -316,7 +312,7 @@ func (s *state) certify(generation int, c certificate) {
 
 func (w world) nextEpoch(s state) state {
 	s.now++
-	s.signers, s.finalisedNow = 0, false
+	s.signers = 0
 	for i := range w.seats {
 		for g := range s.members[i].promises {
 			p := &s.members[i].promises[g]

@@ -16,7 +16,7 @@ const (
 	// needsNoNode: with no switch in the log, all can restart with this epoch's reading on their disks, and sign on
 	// without another.
 	needsNoNode = "needs_no_node"
-	// outlastsAStall: the same as needsNoFinality, with a switch that is not final.
+	// outlastsAStall: the same as needsNoFinality, with a switch that is not final. The rules break it.
 	outlastsAStall = "outlasts_a_stall"
 )
 

@@ -25,6 +25,7 @@ func (m *Machine) Vouch() {
 		return
 	}
 	s.vouch = &vouch{applied: map[cluster.GenerationID]bool{}, inDoubt: maps.Clone(s.inDoubt), read: map[[32]byte]bool{}}
+	m.keepNoVouchedPass()
 	for pool, view := range s.views {
 		if view.showsHalts() {
 			s.vouch.read[pool] = true
@@ -121,4 +122,11 @@ func (m *Machine) countUnviewed() (unviewed, haltsUnread int) {
 		}
 	}
 	return unviewed, haltsUnread
+}
+
+// keepNoVouchedPass sees to it that the next start ends a vouch, even if the keeper proves that start.
+func (m *Machine) keepNoVouchedPass() {
+	if m.since.vouch != nil {
+		m.Guard.RevokePasses(m.since.epoch)
+	}
 }

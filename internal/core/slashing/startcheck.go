@@ -16,8 +16,7 @@ type View struct {
 	// Ended has the generations that a switch in the view ends. An earlier image may have handed those over.
 	Ended map[cluster.GenerationID]bool
 	// EndsIn has the first epoch of each such switch that is on the lane.
-	EndsIn  map[cluster.GenerationID]duty.Epoch
-	Overdue Overdue
+	EndsIn map[cluster.GenerationID]duty.Epoch
 	// Halted has the generations whose key others may hold, unknown to the log. Nothing passes those, not even a vouch.
 	Halted map[cluster.GenerationID]bool
 	// Agreed has the other operators that have given the same view since the start, by local id.
@@ -93,9 +92,6 @@ func (g *Guard) cleared(v *cluster.Validator) bool {
 		return false
 	}
 	if g.unlessEnded[v.GenerationID()] && !g.views[v.Pool].Ended[v.GenerationID()] {
-		return true
-	}
-	if g.views[v.Pool].clearsOverdue(v) && g.trustsViews(v) {
 		return true
 	}
 	return g.beyondDoubt[v.GenerationID()] || g.views[v.Pool].Clears(v, nil) && g.trustsViews(v) || g.keepsPass(v)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -65,27 +64,8 @@ func (c *Client) lookUp(
 // Justified returns the epoch of the head state's current justified checkpoint.
 // That lies before the present epoch, or is 0. A node that names a later one has failed.
 func (c *Client) Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error) {
-	return c.justified(ctx, present, func(context.Context, *node) error { return nil })
-}
-
-// JustifiedAsOf returns the same checkpoint from a node whose head has reached an epoch.
-// It reads the head first, so that the checkpoint is of no earlier one.
-func (c *Client) JustifiedAsOf(ctx context.Context, epoch duty.Epoch) (duty.Epoch, error) {
-	return c.justified(ctx, math.MaxUint64, func(ctx context.Context, n *node) error {
-		header, err := n.readHeader(ctx, headID)
-		if err == nil && c.chain.Load().EpochOf(header.Slot) < epoch {
-			return fmt.Errorf("the beacon node's head is in slot %d, before epoch %d", header.Slot, epoch)
-		}
-		return err
-	})
-}
-
-func (c *Client) justified(ctx context.Context, present duty.Epoch, check func(context.Context, *node) error) (duty.Epoch, error) {
 	r := request{path: "/eth/v1/beacon/states/head/finality_checkpoints"}
 	return askOfState(ctx, c, r, func(ctx context.Context, n *node) (duty.Epoch, error) {
-		if err := check(ctx, n); err != nil {
-			return 0, err
-		}
 		checkpoints, err := callForData[struct {
 			Justified *duty.Checkpoint `json:"current_justified"`
 		}](ctx, n, r)

@@ -68,22 +68,12 @@ func (c *Client) block(ctx context.Context, method string, which any) (Block, er
 // Busy reports whether a head is of the start epoch or later, and half of the slots from two epochs before the start
 // up to the head have blocks. A fork that finality has left has a third of the stake at most, so it is seldom busy.
 func (c *Client) Busy(ctx context.Context, head Block, clock anchor.Clock, start duty.Epoch) (bool, error) {
-	return c.busy(ctx, head, clock, start, 2, 0)
-}
-
-// BusyLately is Busy from one epoch before the start. A shorter span is easier to fill by luck, so it takes an eighth of an
-// epoch's blocks more.
-func (c *Client) BusyLately(ctx context.Context, head Block, clock anchor.Clock, start duty.Epoch) (bool, error) {
-	return c.busy(ctx, head, clock, start, 1, uint64(clock.FirstSlot(1))/8)
-}
-
-func (c *Client) busy(ctx context.Context, head Block, clock anchor.Clock, start, span duty.Epoch, surplus uint64) (bool, error) {
 	if head.Time == 0 || clock.Epoch(head.Time) < start {
 		return false, nil
 	}
-	first := clock.FirstSlot(max(start, span) - span)
+	first := clock.FirstSlot(max(start, 2) - 2)
 	slots := uint64(clock.Slot(head.Time)-first) + 1
-	needed := (slots+1)/2 + surplus
+	needed := (slots + 1) / 2
 	if needed > head.Number+1 {
 		return false, nil
 	}

@@ -20,11 +20,10 @@ var MessageFormat = codec.Define[message]("start view", 1) // a frame on a link,
 
 // message asks for the view of a start or, with an answer, gives it. The link says who has sent it.
 type message struct {
-	Pool        manifest.Digest `codec:"1,pool_id"`             // the pool
-	Question    question        `codec:"2,question"`            // the asker's, also in an answer
-	Answer      *answer         `codec:"3,answer"`              // null in a question
-	Unjustified uint64          `codec:"100,first_unjustified"` // the view's first record that no justified checkpoint has, or 0
-	Unknown     codec.Unknown
+	Pool     manifest.Digest `codec:"1,pool_id"`  // the pool
+	Question question        `codec:"2,question"` // the asker's, also in an answer
+	Answer   *answer         `codec:"3,answer"`   // null in a question
+	Unknown  codec.Unknown
 }
 
 type question struct {

@@ -32,8 +32,7 @@ type pool struct {
 	own  *check // nil until a start is placed
 	open map[cluster.OperatorID]question
 	// tried has the peers for which our node was asked since the last reading. So a peer cannot keep the node busy.
-	tried       map[cluster.OperatorID]bool
-	unjustified map[viewName]uint64 // what our nodes have said since the last reading
+	tried map[cluster.OperatorID]bool
 
 	peers      map[cluster.OperatorID]string // as of these two
 	peersState *poolstate.State
@@ -63,7 +62,6 @@ type check struct {
 	// unanimous says that each of the present peers had given our view, at the last look.
 	unanimous bool
 	answers   map[cluster.OperatorID]answer
-	overdue   overdue
 
 	view   *answer // ours, or nil
 	old    oldEnd  // by which that view goes
@@ -84,7 +82,7 @@ type oldEnd struct {
 func newPool(c *Checker, id manifest.Digest) *pool {
 	return &pool{
 		Checker: c, id: id, wake: make(chan struct{}, 1), inbox: newInbox(),
-		open: map[cluster.OperatorID]question{}, tried: map[cluster.OperatorID]bool{}, unjustified: map[viewName]uint64{},
+		open: map[cluster.OperatorID]question{}, tried: map[cluster.OperatorID]bool{},
 	}
 }
 
@@ -185,7 +183,6 @@ func (p *pool) peersIn(state *poolstate.State) map[cluster.OperatorID]string {
 func (p *pool) answerPeers(ctx context.Context, peers map[cluster.OperatorID]string, read bool) {
 	if read {
 		clear(p.tried)
-		clear(p.unjustified)
 	}
 	finals, failures := map[duty.Epoch]logkeeper.View{}, map[duty.Epoch]error{} // by the start's epoch
 	for peer, q := range p.open {
@@ -197,16 +194,13 @@ func (p *pool) answerPeers(ctx context.Context, peers map[cluster.OperatorID]str
 			finals[q.Start], failures[q.Start] = p.vetted(p.Logs.FinalView(p.id, q.Start))
 		}
 		view, err := finals[q.Start], failures[q.Start]
-		var unjustified uint64
 		if err != nil && !p.tried[peer] {
 			p.tried[peer] = true
-			if view, err = p.vetted(p.Logs.View(ctx, p.id, q.Start)); err == nil {
-				unjustified = p.firstUnjustified(ctx, q.Start, view.Tip)
-			}
+			view, err = p.vetted(p.Logs.View(ctx, p.id, q.Start))
 		}
 		if err == nil {
 			delete(p.open, peer)
-			p.Send(peer, message{Pool: p.id, Question: q, Answer: answerOf(view), Unjustified: unjustified}.frame())
+			p.Send(peer, message{Pool: p.id, Question: q, Answer: answerOf(view)}.frame())
 		}
 	}
 }
@@ -220,7 +214,6 @@ func (p *pool) checkOwn(
 	own := p.own
 	for peer, m := range in.answers {
 		if m.Question == own.question {
-			own.overdue.hear(peer, m.Unjustified, own.answers[peer] != *m.Answer)
 			own.answers[peer] = *m.Answer
 		}
 	}
@@ -236,8 +229,6 @@ func (p *pool) checkOwn(
 	view.Ended, view.EndsIn, view.Agreed = own.ended, own.endsIn, map[cluster.OperatorID]bool{}
 	view.Halted, view.Head, view.HasOpening = own.told.Halted, own.told.Head, own.old.opened
 	askAgain := time.Duration(state.Definition.ChainSpec.SlotMS) * time.Millisecond / 2
-	view.Overdue = own.overdue.forGuard()
-	var awaitsMore bool
 	for peer, name := range peers {
 		theirs, answered := own.answers[peer]
 		switch {
@@ -246,10 +237,8 @@ func (p *pool) checkOwn(
 		case own.view == nil:
 			continue
 		case theirs == *own.view:
-			if view.Agreed[peer] = true; !own.overdue.awaits(peer) {
-				continue
-			}
-			awaitsMore = true
+			view.Agreed[peer] = true
+			continue
 		default:
 			w.Differing = append(w.Differing, name)
 		}
@@ -263,19 +252,15 @@ func (p *pool) checkOwn(
 	}
 	slices.Sort(w.Silent)
 	slices.Sort(w.Differing)
-	own.unanimous = len(view.Agreed) == len(peers) && !awaitsMore
+	own.unanimous = len(view.Agreed) == len(peers)
 
 	if own.view == nil {
 		w.NoView = own.noView.Error()
-	} else if own.isNew || !hasSamePeers(own.told, &view) {
+	} else if told := own.told; own.isNew || !maps.Equal(told.Agreed, view.Agreed) || !maps.Equal(told.OldRelease, view.OldRelease) {
 		own.told, own.isNew = &view, false
 		p.Viewed(view)
 	}
 	return w
-}
-
-func hasSamePeers(a, b *recovery.View) bool {
-	return maps.Equal(a.Agreed, b.Agreed) && maps.Equal(a.OldRelease, b.OldRelease) && maps.Equal(a.Overdue.Peers, b.Overdue.Peers)
 }
 
 // look takes our own view from the latest readings. A view that we had stays if those give none.
@@ -289,11 +274,11 @@ func (p *pool) look(ctx context.Context) {
 		return
 	}
 	old := oldEnd{view.OldLog.Entry, len(view.Locked) > 0, view.State.Opened && !view.YoungOpening}
-	if own.view == nil || *own.view != *answerOf(view) || own.old != old {
-		own.view, own.old, own.isNew, own.overdue.Records = answerOf(view), old, true, nil
-		own.ended, own.endsIn = endedIn(view, p.Vault().Record.Identity, own.start.Epoch)
+	if own.view != nil && *own.view == *answerOf(view) && own.old == old {
+		return
 	}
-	p.findOverdue(ctx, view)
+	own.view, own.old, own.isNew = answerOf(view), old, true
+	own.ended, own.endsIn = endedIn(view, p.Vault().Record.Identity, own.start.Epoch)
 }
 
 func haltedIn(state *poolstate.State, identity manifest.Key) map[cluster.GenerationID]bool {
@@ -321,7 +306,7 @@ func endedIn(
 			}
 			if inView && slices.ContainsFunc(v.Generations[next-1].Members, isUs) {
 				id := cluster.GenerationID{PublicKey: v.PublicKey, Generation: uint32(next - 1)}
-				if ended[id] = true; len(successor.Old) == 0 {
+				if ended[id] = true; !successor.OfOldLog() {
 					endsIn[id] = successor.FirstEpoch
 				}
 			}

@@ -19,7 +19,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
-	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -45,7 +44,6 @@ type Logs interface {
 	LeaseEnd(pool manifest.Digest) duty.Epoch
 	FinalView(pool manifest.Digest, start duty.Epoch) (logkeeper.View, error)
 	View(ctx context.Context, pool manifest.Digest, start duty.Epoch) (logkeeper.View, error)
-	FirstUnjustified(ctx context.Context, pool manifest.Digest, start duty.Epoch, view anchor.Tip) uint64
 }
 
 // Config is what a Checker works with.
