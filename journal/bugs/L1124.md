@@ -6,8 +6,6 @@
 
 **Cause.** Each account that the pool's policy had ever named counted as the pool's.
 
-**Fix.** An account is the pool's only while it is the pool's recipient, or if it was that when the validator was given it.
-
-**Cost.** The log cannot tell whose an account is. One that the pool has left, and then gives to a validator, counts as that customer's.
+**Fix.** The payouts ask whose such an account is: [L1215](L1215.md).
 
 **Test.** `TestABlocksValueComesOffThePayoutOfWhoeverHasGotIt`.

@@ -89,7 +89,7 @@ func reportCommand(o *poolOptions) *cobra.Command {
 }
 
 func accountsFlag(cmd *cobra.Command, into *[]duty.Address, name, whose string) {
-	texts := cmd.Flags().StringArray(name, nil, "for --payouts: a former fee recipient of the pool that validators have kept, if that `ADDRESS` is "+whose)
+	texts := cmd.Flags().StringArray(name, nil, "for --payouts: a former fee recipient of the pool that validators have, if that `ADDRESS` is "+whose)
 	cli.Check(cmd, name, func() error {
 		for _, text := range *texts {
 			address, err := input.Address(text)

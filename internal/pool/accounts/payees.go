@@ -38,7 +38,7 @@ func (r *Roll) dueIn(paid duty.Address, v *Validator, epoch duty.Epoch) (_ duty.
 
 // splitTerms begins a new term wherever a validator gains or loses a fee recipient of its own, and notes those that have one.
 // No sheet says who was paid, so the payouts tell by the term.
-// An account is the pool's while it is the pool's fee recipient. If it was that only when the validator was given it, the
+// An account is the pool's while it is the pool's fee recipient. If it was that earlier, the
 // log cannot tell the pool's former account from a customer's that the pool had named by mistake.
 func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	var begins []duty.Epoch
@@ -51,12 +51,11 @@ func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	slices.Sort(begins)
 
 	var terms []customers.Term
-	var recipient, wasDoubted duty.Address
-	wasOwn, wasPools := false, false
+	var wasDoubted duty.Address
+	wasOwn := false
 	for _, from := range begins {
-		if next := r.FeeRecipient(v, from); next != recipient {
-			recipient, wasPools = next, next == r.poolsRecipient(max(from, v.Joined))
-		}
+		recipient := r.FeeRecipient(v, from)
+		wasPools := slices.ContainsFunc(begins, func(e duty.Epoch) bool { return e <= max(from, v.Joined) && r.poolsRecipient(e) == recipient })
 		name, isOwn := v.customer(termAt(v.Customers, from)), !wasPools && recipient != r.poolsRecipient(from)
 		var doubted duty.Address
 		if wasPools && recipient != r.poolsRecipient(max(from, v.Joined)) {
@@ -147,7 +146,7 @@ func (r *Report) ownFees() (map[string]int64, error) {
 		add(v, termAt(v.Customers, stray.DueIn), stray.Gwei)
 	}
 	if len(doubted) > 0 {
-		return nil, fmt.Errorf("blocks have paid %s, which validators have kept since it was the pool's fee recipient: "+
+		return nil, fmt.Errorf("blocks have paid %s, which is a former fee recipient of the pool: "+
 			"say whose it is, with --pools-account or --customers-account", strings.Join(slices.Sorted(maps.Keys(doubted)), " and "))
 	}
 	return sent, nil

@@ -40,7 +40,7 @@ type Validator struct {
 	Joined    duty.Epoch       // in which its first shares were dealt
 	Customers []customers.Term // oldest first, from epoch 0; or none
 	OwnTerms  []int32          // the terms of Customers in which it has a fee recipient of its own
-	// DoubtedTerms are those in which it has kept a fee recipient that the pool has left.
+	// DoubtedTerms are those in which it has a fee recipient that the pool has left.
 	DoubtedTerms map[int32]duty.Address
 	Members      [][]cluster.OperatorID // by generation; a stop has none
 	Tenures      []survey.Tenure        // of the generations that have begun, oldest first

@@ -57,7 +57,7 @@ func TestABlocksValueComesOffThePayoutOfWhoeverHasGotIt(t *testing.T) {
 			booked.at(0, 0, 0).Figures.addPayload(&read.Proposals[0]),
 			total.addSheet(booked.sheet(manifest.Digest{}, span), roll.terms().choose(nil, span.From)),
 		)
-		payouts, errPayouts := (&Report{Span: span, sums: &total, roll: roll}).Payouts(Fees{})
+		payouts, errPayouts := (&Report{Span: span, sums: &total, roll: roll, Owners: Owners{Customers: list{own}}}).Payouts(Fees{})
 		if err := errors.Join(err, errPayouts); err != nil {
 			t.Fatal(err)
 		}
@@ -75,7 +75,13 @@ func TestABlocksValueComesOffThePayoutOfWhoeverHasGotIt(t *testing.T) {
 
 func TestNothingIsPaidOnAGuessAboutAnAccountThatThePoolHasLeft(t *testing.T) {
 	kept, next := duty.Address{1}, duty.Address{2}
-	roll, span := rollWith([]duty.Address{kept, next, next}, []duty.Address{kept, kept, kept}), Span{28, 28}
+	for _, its := range [][]duty.Address{{kept, kept, kept}, {kept, next, kept}} {
+		expectOwnerIsAsked(t, rollWith([]duty.Address{kept, next, next}, its), kept)
+	}
+}
+
+func expectOwnerIsAsked(t *testing.T, roll *Roll, kept duty.Address) {
+	span := Span{28, 28}
 	var booked, total sums
 	if err := errors.Join(
 		booked.at(0, 0, 0).Figures.addPayload(&income.Proposal{Source: income.Local, FeeRecipient: kept, Wei: big.NewInt(7e9)}),
