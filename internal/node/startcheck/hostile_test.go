@@ -19,15 +19,13 @@ func (w *world) sendHostileFields(check func()) {
 	honest := w.lastMessage(4, 1)
 	now := honest.Question.Start
 	for _, start := range []duty.Epoch{0, 1, now - 1, now + 1, math.MaxInt64, math.MaxUint64, now} {
-		for _, unjustified := range []uint64{0, 1, math.MaxUint64} {
-			for _, reply := range []*answer{nil, honest.Answer, {}, {Lane: honest.Answer.Lane}} {
-				m := honest
-				m.Question.Start, m.Unjustified, m.Answer = start, unjustified, reply
-				w.checkers[1].Frame(4, m.frame())
-				w.checkers[1].Frame(stranger, m.frame())
-				w.pass(time.Second)
-				check()
-			}
+		for _, reply := range []*answer{nil, honest.Answer, {}, {Lane: honest.Answer.Lane}} {
+			m := honest
+			m.Question.Start, m.Answer = start, reply
+			w.checkers[1].Frame(4, m.frame())
+			w.checkers[1].Frame(stranger, m.frame())
+			w.pass(time.Second)
+			check()
 		}
 	}
 }
