@@ -1,8 +1,8 @@
 # What the fixes after v0.3.0 cost
 
-**2027-01-09 · commit 638036fa · holds, but speed was not measured**
+**2027-01-09 · commit 452e51e6 · holds**
 
-**Result:** The programs gained 10,473 lines and lost 3,195. The tests, the lab and the models gained 9,468. No version of the links, the steps or the fold rose. Each bug's file has its own cost.
+**Result:** The programs gained 16,127 lines and lost 3,883. A duty in `storm.yaml` took 5% more CPU at the median of three pairs of runs, which is within their noise. No version of the links, the steps or the fold rose. Each bug's file has its own cost.
 
 ## Formats
 
@@ -10,22 +10,51 @@
 |---|---|
 | The lane | A migration ends in a void record, [the epilogue](../decisions/epilogue.md) |
 | Links and steps | A keeper's token, a field for a sighting, and the steps `list-dropped` and `offer-old-log` |
+| Links and steps, later | Frames for leaves and for peers' tokens, which v0.3.0 drops, and a step for the witnesses' leases |
+| An operator's folder | `peers.tokens` is new, and a witness saves each opening that it hears of |
 | A backup | It has the old log, so v0.3.0 cannot restore one of a migrated pool |
-| A pool's folder | `ordered-here.json` and `receipts.json` are new. Drafts, sheets and handovers have new optional fields |
+| A pool's folder | `ordered-here.json`, `orders.cbor` and `receipts.json` are new. Drafts, sheets and handovers have new optional fields |
 
 ## Availability
 
-- An idle committee of an unmigrated pool [waits for the migration](../decisions/before-the-migration.md). So does a key that becomes active during the upgrade: [M547](../bugs/M547.md).
+- An idle committee of an unmigrated pool [waits for the migration](../decisions/before-the-migration.md). So does a new key whose members have no active one: [M1040](../bugs/M1040.md).
+- In such a pool, a member with no execution node stops unless it reaches 2f + 1 witnesses: [S544](../bugs/S544.md).
+- A member that has not passed its start check signs no sync message or registration either: [W511](../bugs/W511.md).
+- Members that miss an import's check may need a node with old states, or a second import: [S961](../bugs/S961.md).
+- Nodes that differ leave a gap in the books: [W1120](../bugs/W1120.md).
 - A start after a hung worker counts as a reboot.
 - One unreadable log holds up its operators' imports for other pools.
-- An operator asks for its node's sync status again before it signs. Beside a slow fallback that can lose a late block: [M741](../bugs/M741.md).
+- An operator asks for its node's sync status again before it signs.
 - Each reading of a lane makes one more call, and each save of the vault reads it back.
 
-Four operators with 64 validators upgraded from v0.3.0 one by one, three times, and missed 0 of 832 attestations. `storm.yaml` has not been run beside v0.3.0.
+Four operators with 64 validators upgraded from v0.3.0 one by one, three times, and missed 0 of 832 attestations. That was at 638036fa.
+
+## Storm
+
+`devnet run scenarios/storm.yaml --keys dealer --no-partials`, with seeds 9531 to 9533, in turn on an idle machine with 32 AMD EPYC cores. Each commit ran its own devnet. All six runs kept the promises.
+
+| | v0.3.0 | 21e682ad |
+|---|---|---|
+| Stressed p50, ms | 465, 385, 414 | 375, 394, 387 |
+| Stressed p99, ms | 1,564, 580, 672 | 690, 645, 668 |
+| CPU a duty, ms | 25.5, 19.4, 21.5 | 22.5, 21.9, 22.6 |
+| Possible duties missed, of 38,543, 39,101 and 38,813 | 109, 0, 65 | 98, 0, 40 |
+| Blocks landed, of 32 | 32, 31, 31 | 32, 31, 31 |
+| Slashed, all beyond the promise | 13, 9, 22 | 17, 17, 31 |
+| The cores' wait for their host, s | 1,735, 36, 69 | 64, 41, 45 |
+
+The host disturbed the first run of v0.3.0. In the two other pairs, a duty took 13% and 5% more CPU. More validators were slashed in each pair. That is not traced.
+
+## Other checks
+
+| What | Result |
+|---|---|
+| `TestNoCrashExportsAHistoryThatTheMembersDoNotKeep` and `TestNoCrashKeepsAFreedSeat`, which each failed once before v0.3.0 | 40 runs with 2,137 crashes passed at 07d0f082, on overloaded cores, until the loop's limit of 30 minutes. The cause is still unknown |
+| 247 variants of seven kinds of file, as people save or type them: settings, deposits, the cluster file, exits, a history, config.yaml and pool.yaml | None was misread |
 
 ## The cases of slashing and loss
 
-Each script ran once at this commit, on a busy machine. SHOWS means that its bug is open.
+Each script ran once at 638036fa, on a busy machine. SHOWS means that its bug was open. At f1ee8e06, only the first still showed.
 
 ```text
 SHOWS        ledger/dead-newcomers-strand-a-key (112 s)
