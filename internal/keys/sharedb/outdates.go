@@ -76,22 +76,33 @@ func (c *Contents) outdatesPending(p *PendingShare, log Log) bool {
 	return p.HasExpired(log) || isFreed(log.Final, &p.Sharing)
 }
 
-// MayNeedErased reports whether a copy has a share that these contents have erased, of a key whose newest shares are not
-// known to be with 2f+1 members. hasShares says that of a peer, by its local id.
-func (c *Contents) MayNeedErased(other *Contents, hasShares func(cluster.OperatorID) bool) bool {
-	ids := c.LocalIDs()
+// ErasedFrom returns the newest generation of each key of which a copy has a share that these contents have erased.
+// It leaves out the stopped keys, which their owners have whole.
+func (c *Contents) ErasedFrom(other *Contents) (newest []*CertifiedShare) {
 	for key, v := range other.Validators {
 		if !slices.ContainsFunc(v.Generations, func(theirs CertifiedShare) bool { return theirs.Share != nil && c.hasErased(&theirs) }) {
 			continue
 		}
-		ours, _ := c.Of(v.Newest().Pool, key)
-		newest, holders := ours.Newest(), 0
+		if ours, _ := c.Of(v.Newest().Pool, key); !ours.Newest().IsStop() {
+			newest = append(newest, ours.Newest())
+		}
+	}
+	return newest
+}
+
+// MayNeedErased reports whether a copy has a share that these contents have erased, of a key whose newest shares are not
+// known to be with 2f+1 members. hasShares says that of a peer, by its local id. A key that we have left does not count,
+// since we would never hear from its members.
+func (c *Contents) MayNeedErased(other *Contents, hasShares func(cluster.OperatorID) bool) bool {
+	ids := c.LocalIDs()
+	for _, newest := range c.ErasedFrom(other) {
+		holders := 0
 		for _, m := range newest.Members {
-			if isUs := m.Identity == c.Record.Identity; newest.Share != nil && (isUs || hasShares(ids[m.Identity])) { // a leaver has no links to them
+			if isUs := m.Identity == c.Record.Identity; newest.Share != nil && (isUs || hasShares(ids[m.Identity])) {
 				holders++
 			}
 		}
-		if !newest.IsStop() && holders < newest.Members.Threshold() {
+		if newest.Members.PlaceOf(c.Record.Identity) >= 0 && holders < newest.Members.Threshold() {
 			return true
 		}
 	}

@@ -56,6 +56,26 @@ func TestABackupWithErasedSharesIsReplacedOnlyBesideEnoughHolders(t *testing.T) 
 	})
 }
 
+func TestALeaversBackupDoesNotWaitForTheNewMembers(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Scenario: "{operators: 5, validators: 2, slots_per_epoch: 4, slots: 44}", Committee: []uint32{1, 2, 3, 4}}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		o := n.Operator(4)
+		path := filepath.Join(o.Dir, "backup")
+		n.RunTo(0.8)
+		must(operator.BackUp(o.Dir, path, passwordOf(o)))
+		old := must(os.ReadFile(path))
+		n.Pool.Do(replaceFourWithFive)
+		n.RunTo(42)
+		if _, err := operator.BackUpBeside(o.Dir, path, passwordOf(o), must(o.Overview(time.Minute)).ShowsSharesAt); err != nil {
+			n.T.Error(err)
+		}
+		if kept := must(filepath.Glob(path + ".old-*")); len(kept) != 1 || string(must(os.ReadFile(kept[0]))) != string(old) {
+			n.T.Errorf("the old shares are in %v", kept)
+		}
+	})
+}
+
 func TestABackupTakesNoDamagedDefinition(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{Scenario: "{validators: 1, slots: 4}"}, func(n *virtual.Network) {

@@ -59,3 +59,25 @@ func TestARestoreOfAllMembersChangesNoVerdictOnAnImport(t *testing.T) {
 		})
 	}
 }
+
+func TestAMemberThatHasLostAnImportHoldsUpNoCheck(t *testing.T) {
+	t.Parallel()
+	options := oneImport()
+	options.Scenario = "{validators: 1, slots_per_epoch: 4, slots: 96, proposal_share: 0}"
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(0.7)
+		restoreFourth := takeImages(n, 4)
+		n.Pool.Do(importWith(keyOnTheChain(n), duty.Watermark{}))
+		restoreOthers := takeImages(n, 1, 2, 3)
+		n.RunTo(56.5)
+		killAll(n, 1, 2, 3, 4)
+		n.RunTo(64.5)
+		before := len(votesOfTheImport(n))
+		restoreFourth()
+		restoreOthers()
+		startAll(n, 1, 2, 3, 4)
+		if n.RunTo(96); before == 0 || len(votesOfTheImport(n)) == before {
+			n.T.Errorf("the key voted %d times before the restores, and %d in all", before, len(votesOfTheImport(n)))
+		}
+	})
+}

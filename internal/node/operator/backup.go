@@ -110,7 +110,7 @@ func backUpTo(dir, path string, password vault.Password, hasShares func(cluster.
 // keepIfErased copies a backup that is about to be replaced, if it has erased shares. No peer's word is good enough to
 // destroy what may be the last threshold of a key, so that is left to a person.
 func keepIfErased(path string, earlier, present *sharedb.Contents) (kept string, _ error) {
-	if !present.MayNeedErased(earlier, nobody) {
+	if len(present.ErasedFrom(earlier)) == 0 {
 		return "", nil
 	}
 	sealed, err := os.ReadFile(path)

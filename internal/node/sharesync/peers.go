@@ -117,6 +117,9 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 			if count.LiveBefore > 0 {
 				y.Sightings.Note(c, from, about, count.LiveBefore-1)
 			} else if v, known := c.Validators[count.Key]; known && v.IsChecking() {
+				if count.Generations == 0 { // a member that has lost the key cannot name its check
+					about.On = v.Current().CheckName()
+				}
 				y.Sightings.NoteNone(c, from, about, y.Present().Epoch)
 			}
 		}
@@ -177,7 +180,7 @@ func (y *Syncer) compareGenerations(c *sharedb.Contents, from cluster.OperatorID
 			if known {
 				y.rumours.note(v, c.Peers[from].Identity, theirs.Generations)
 			}
-			if known || awaited[theirs.Key] != nil {
+			if known || awaited[theirs.Key] != nil || theirs.DoppelgangerChecking { // that check may await our word
 				reply.GenerationCounts = append(reply.GenerationCounts, ours)
 			}
 		case known && theirs.DoppelgangerChecking && !ours.DoppelgangerChecking && theirs.Import == ours.Import:

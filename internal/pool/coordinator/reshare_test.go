@@ -143,6 +143,21 @@ func TestLostSharesAreDealtAgainByTheGenerationBefore(t *testing.T) {
 	})
 }
 
+func TestSharesThatARefreshHasLostAreDealtAgain(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.create(four)
+		restores := []func(){w.nodes[3].backup(), w.nodes[4].backup()}
+		w.done(w.pool.Refresh(w.Context(), nil))
+		for _, restore := range restores {
+			restore()
+		}
+		w.pass(2)
+		w.done(w.pool.Resume(w.Context()))
+		c := w.certificates()[0]
+		w.equal("generation and holders", []any{c.Generation, w.holders(c)}, []any{2, four})
+	})
+}
+
 func TestRebalance(t *testing.T) {
 	inWorld(t, 5, func(w *world) {
 		w.create(four, four, four, four, four)

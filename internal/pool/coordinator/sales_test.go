@@ -50,7 +50,10 @@ func TestASaleWhoseDraftIsDroppedBeginsWithTheOrderedRecipient(t *testing.T) {
 		w.equal("drafted", coordinator.IsHandedOn(err), true)
 		w.reopen()
 		w.ok(w.pool.ReadLog(w.Context()))
-		first := must(w.pool.ApplySettings(w.Context(), w.changesIn(sale), coordinator.SettingsEpochs{}))
+		_, err = w.pool.ApplySettings(w.Context(), w.changesIn(sale), coordinator.SettingsEpochs{})
+		w.refused("say with --customers-from", err)
+		first := w.epoch() + 6
+		must(w.pool.ApplySettings(w.Context(), w.changesIn(sale), coordinator.SettingsEpochs{Policies: first, Customers: &first}))
 		w.equal("the buyer's first epoch", must(w.pool.Customers()).Terms(sold.ValidatorID)[1].From, first)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -80,6 +81,9 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 		}
 		if len(orders) > 0 {
 			first = epoch
+			if from.Customers == nil {
+				err = cmp.Or(err, p.checkNoBuyerComesLater(changes, epoch))
+			}
 		}
 		return orders, err
 	})
@@ -96,9 +100,9 @@ func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next
 		recipientFrom[change.ValidatorID] = policiesFrom
 	}
 	return p.folder.DecideCustomers(func(book customers.Book) {
-		for id, begins := range recipientFrom { // a draft that was never signed may have dated the buyer
-			if terms := book.Terms(id); from == nil && begins > 0 && len(terms) > 0 && terms[len(terms)-1].From > begins {
-				book.Assign(id, customers.Term{From: begins, Name: book.Latest(id)}, now)
+		for id, begins := range recipientFrom {
+			if from != nil && begins > 0 && lastTerm(book, id).From > begins {
+				book.Assign(id, customers.Term{From: *from, Name: book.Latest(id)}, now)
 			}
 		}
 		for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.Customer }) {
@@ -120,4 +124,28 @@ func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next
 			}
 		}
 	})
+}
+
+// checkNoBuyerComesLater fails if a new fee recipient would begin before a buyer that an earlier command has dated.
+// That date may be the owner's choice, or only that of a draft which was never signed.
+func (p *Pool) checkNoBuyerComesLater(changes []settings.Change, recipientsFrom duty.Epoch) error {
+	book, _ := p.Customers() // damaged customers must hold up no fee recipient
+	isSold := map[manifest.Digest]bool{}
+	for _, change := range changes {
+		isSold[change.ValidatorID] = isSold[change.ValidatorID] || change.Column == settings.Customer
+	}
+	for _, change := range changes {
+		if buyer := lastTerm(book, change.ValidatorID); change.Column == settings.FeeRecipient && !isSold[change.ValidatorID] && buyer.From > recipientsFrom {
+			return fmt.Errorf("a new fee recipient would begin in epoch %d, but its validator goes to %q only in epoch %d: "+
+				"say with --customers-from which epoch holds for the sale; nothing was changed", recipientsFrom, buyer.Name, buyer.From)
+		}
+	}
+	return nil
+}
+
+func lastTerm(book customers.Book, validatorID manifest.Digest) (last customers.Term) {
+	if terms := book.Terms(validatorID); len(terms) > 0 {
+		last = terms[len(terms)-1]
+	}
+	return last
 }
