@@ -1526,7 +1526,7 @@ Their author wrote this table. It answers five rows of [Since v0.3.0](#since-v03
 ## Since 9d21bc3f
 
 A model that wrote none of the changes read each one to an existing test, helper, judge, simulated node, model, mutant and script, and the changes to the manual.
-It also read the later edits of tests that are new in this span. The last commit read is `5ff7e99a`. No scenario file or walk-through has changed.
+It also read the later edits of tests that are new in this span. The last commit read is `b5f4b6a2`. No scenario file or walk-through has changed.
 
 ### Weaker, and tightened by the reader
 
@@ -1547,6 +1547,7 @@ These repairs have had no second reader.
 | `TestFoldersThatAreUpgradedAtOnce…`, on v0.1.0 | The new case failed, and now demands no vote until a vouch | **Weaker in liveness** than v0.3.0, where such folders signed. To pass them would reopen [S503](../bugs/S503.md), and the manual sends v0.1.0 through v0.2.0. The case of v0.2.0 is unchanged |
 | `TestACeremonyBearsARestoreAtThePledge` | It lost its mark, and gained a meeting that may fail | **Weaker by one meeting**, which an unchanged test of safety wants to fail. Stricter in demanding the first certificate |
 | `TestWhatShowsAKeyOfTheOldLogInRecentUse` | Another committee's plan now passes a queued key ([M547](../bugs/M547.md)) | **Weaker in safety.** A new test holds a restored disk. But for a restore of the vault alone, or under an earlier release, any key's plan now hides it. That is listed under [S515](../bugs/S515.md), whose marked test does not stage it |
+| `TestASaleWhoseDraftIsDropped…` (new) | The buyer had to move by itself. The command must now refuse, and succeed with `--customers-from` | **Weaker by one flag**, with the product. No wrong epoch passes |
 
 ### As strict
 
@@ -1563,13 +1564,17 @@ These repairs have had no second reader.
 | `TestOnlyAMemberThatWatchedPassesAKey…` | Archive nodes leave the sighting as the only thing that holds the members |
 | `TestEachCureForAThiefsAttemptsWorks` | It blocks the command that can still be blocked, and both must succeed after a cure |
 | `TestWhatWaitsIsNotCalledMissing`, `TestOnlyASignedDepositInTheQueueCounts`, `TestTheEngineHearsOfAHalt…`, `TestInAnOutageNoBackup…`, `TestABuildersPaymentIsToldFromFees`, `TestARenewedTargetPassesAStoppedSourceOn`; `migrateTo`, `otherPool`, `notInVirtualTime` and the rig of `pool/requests` | New names, fields or fixtures, with the same demands. The rig leaves out the stopped validators that the pool leaves out |
-| `model/chainlog` | `passes_strangers` binds more readers, and `outlasts_a_stall` must now hold. The looser start check has five controls. No bound has changed. The members' claim is modelled as the one cell, so the model says nothing of two claims side by side |
+| `model/chainlog` | `passes_strangers` binds more readers. No bound has changed. The members' claim is modelled as the one cell, so the model says nothing of two claims side by side |
 | `model/startcheck`, `model/xmss` | New rules with their controls. The old controls, seeds and bounds stay |
 | The simulated chain, ledger and nodes | More answers. The simulation's node keeps no past blocks, so no seed reaches the fix of [M152](../bugs/M152.md) |
-| Twelve mutants that follow moved code; `overdue-by-the-final-block` (new) | The same bugs and tests. The last names a unit test, since its first test did not reach that line |
+| Twelve mutants that follow moved code | The same bugs and tests |
+| Mutants `never-dealt-again`, `import-check-takes-unread-for-quiet` | The same bugs, with other tests. A second rule now covers each old test's case, and those tests are unchanged |
+| `TestAnOverdueSwitch`, `TestARecordIsUnjustifiedOnlyPast…` and six mutants, all new and deleted again; one field of `TestHostileFieldsNeitherPass…` | They went with the rule that they tested. [M185](../bugs/M185.md) has its mark and its expected failure in the model again |
+| `TestADelegationIsRenewedAndEndsWithTheHotKey`, `TestADiscardEndsAPausedJob`, `TestABlocksValueComesOffThePayout…` | They give what the product now asks for: `--renew`, the request's time, and an account's owner. The expected values are the same |
+| `TestCreate`, `TestARepeatedCreationNames…` (two), `TestWhatAThiefOfTheDelegatedKeyOrders…`, `TestAThiefThatOvertakesOurCreation…`; the API's rig, the histories' operator | New signatures, a batch's name, and the product's own wiring |
 | `consolidates-into-a-lost-key-before-izar-adapted.py`, `consolidation-gives-income-to-another-customer-adapted.py` | Each takes a refusal that names the cause, as its original meant to. The verdicts are unchanged |
-| The tests of L963, M185, M512, M514, M547, M859, M860, M990, P589, S550, S961, S962, W511, W513, W548, W549, W784 to W787 and W789 | Their marks are gone, and no demand with them |
-| The first tests of L631, M25, M162, M165, M180, P911, S544 and S578 | The same. Each bug's rest has a new marked test |
+| The tests of L963, M512, M514, M547, M859, M860, M990, P589, S550, S962, W511, W513, W548, W549, W784 to W787 and W789 | Their marks are gone, and no demand with them |
+| The first tests of L631, M25, M162, M165, M180, P911, S544, S578 and S961 | The same. Each bug's rest has a new marked test |
 | The Makefile; twelve tests in virtual time | One more sweep; they run side by side |
 
 ### Stricter
@@ -1577,8 +1582,8 @@ These repairs have had no second reader.
 - The judge of `TestDrawnUpgrades`, the audit's `forLanes` with its test, `expectTheBooks`, and "old disks" in `interop --life` have each lost an excuse. The last has not been run since.
 - `TestAProvedCheatGetsNoNewSeat` has one more case, from `30fa7fa1`, and catches `cheat-is-dealt-a-seat`.
 - The two mutants `halt-has-no-guard…` were run again, and whole operators catch both.
-- These have more demands: the three releases' scripts in `e2e`, `TestIzarKeysSignBlocksAgainInThePeriodAfterAMove`, `TestASpareOnABadChain…`, `TestAnOperatorIsNotSoundIfItMayFailUnseen`, `TestNoStakeGoesToAnotherCustomer`, and the lists of samples and concerns.
-- The record driver's `check.py` holds both columns of the payouts to the chain's books. It keeps a generation's earlier first epoch, and a new rule reports the view that moved it. That rule has one breach, which is [a lead](cases/record/leads.md) with no marked test.
+- These have more demands: the three releases' scripts in `e2e`, `TestIzarKeysSignBlocksAgainInThePeriodAfterAMove`, `TestASpareOnABadChain…`, `TestAnOperatorIsNotSoundIfItMayFailUnseen`, `TestNoStakeGoesToAnotherCustomer`, `TestABackupWithErasedShares…`, `TestNoOldCopyOfTheOrders…`, `TestOnlyARequestAfterADiscard…`, `TestNoBarOrReplacementSeats…`, `TestNothingIsPaidOnAGuess…`, and the lists of samples and concerns.
+- The record driver's `check.py` holds both columns of the payouts to the chain's books. It keeps a generation's earlier first epoch, and a new rule reports the view that moved it. That rule's one breach, [in seed 31](cases/record/leads.md), is by reading no bug: `from_epoch` rises on purpose to a second import's history. But the reference does not say what that field means, and the rule will report each such import.
 
 ### Promises that have narrowed
 
@@ -1587,10 +1592,10 @@ None of the five promises of [safety.md](../../docs/safety.md) has changed. Thes
 | Condition | Why |
 |---|---|
 | A balancer that gives only the first call to a stale node counts as lying | It is the rest of [S962](../bugs/S962.md), and has no marked test |
-| An abandoned fork deceives 1 more start in 1,500, beside an overdue switch | The fix of [M185](../bugs/M185.md) pays for duties with that |
 | Before a migration, members that lie or have missed a move count towards the 2f + 1 | The old words claimed too much. [S515](../bugs/S515.md) is marked |
 | A repeated doppelganger check can need an archive node or a second import; an unmigrated key needs a lease | The costs of [S961](../bugs/S961.md) and [S544](../bugs/S544.md), in liveness |
 | Payouts can fail until a flag names an account's owner | They guessed before |
+| Within an hour, the same `pool delegate` renews only with `--renew` | It counts as a repeat |
 
 ## Checks that had stayed weaker at v0.3.0
 
@@ -1611,7 +1616,7 @@ The same reader went through what had been weakened, or not read again, from `94
 | `TestAMemberWithNoBeaconNode…`, `TestTheAdviceOnAnotherPoolsPendingShare…`, the audit after a DKG | **Still weaker** |
 | Mutant `envelope-is-not-waited-for` | As strict again: `last-call-is-at-once` plants its first bug, and a test of the engine catches it |
 | Mutant `second-start-forgets-the-block` | As strict again: `second-start-votes-twice` plants the same bug, and seed 3000000073 ends in a double vote |
-| `HostileFields` lacks the start check's frames | Mended in part: `TestHostileFieldsNeitherPassNorHoldUpAStart` sends 84 such frames, from a member and a stranger. They reach real checkers and log keepers, but no whole operator |
+| `HostileFields` lacks the start check's frames | Mended in part: `TestHostileFieldsNeitherPassNorHoldUpAStart` sends 28 such frames, from a member and a stranger. They reach real checkers and log keepers, but no whole operator |
 | The rewritten tests of `keys/poolstate` and `node/keymanager`, and the deleted ones of takeovers | **Still not read** but by their names |
 | `TestTheBudgetOfADuty` | **Still weaker.** The threads were cut after a failure, and on 32 a duty can exceed the budget by 2%. It has no fault, and guards a cost |
 | `make old-disks`, `make large-old-disks` | **Still weaker.** The first form could not pass, since only `devnet run` holds ceremonies. So only that command tries lost disks with a ceremony's keys in those scenarios |
