@@ -1,6 +1,6 @@
 # C1222: a member with no share held up an import's check for good
 
-**Status.** Fixed. Found by a tester. Case: shareless-member-blocks-an-import.
+**Status.** Fixed for a member that has another key with its peers. Open otherwise. Found by a tester. Case: shareless-member-blocks-an-import.
 
 **How it showed.** Three members were restored from before their check, and the fourth from before the import. The key never signed again. No release has it.
 
@@ -8,6 +8,8 @@
 
 **Fix.** It answers, and that counts as having no sighting.
 
+**What is left.** A member with no key in common has no link to the others, which is what the case has. To try: ask it by a call, as the pool does.
+
 **Cost.** Like any restored member, it may have forgotten one, which is what S961 leaves open.
 
-**Test.** `TestAMemberThatHasLostAnImportHoldsUpNoCheck`.
+**Test.** `TestAMemberThatHasLostAnImportHoldsUpNoCheck`. Expected to fail: `TestAMemberThatHasLostItsOnlyKeyHoldsUpNoCheck`.

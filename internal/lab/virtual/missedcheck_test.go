@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -62,12 +63,23 @@ func TestARestoreOfAllMembersChangesNoVerdictOnAnImport(t *testing.T) {
 
 func TestAMemberThatHasLostAnImportHoldsUpNoCheck(t *testing.T) {
 	t.Parallel()
+	expectVotesAfterRestores(t, 1, 2, 3, 4)
+}
+
+func TestAMemberThatHasLostItsOnlyKeyHoldsUpNoCheck(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "C1222", `the key voted [1-9]\d* times before the restores`)
+	expectVotesAfterRestores(t, 1, 2, 3, 5)
+}
+
+// expectVotesAfterRestores takes the members of the pool's other key.
+func expectVotesAfterRestores(t *testing.T, others ...uint32) {
 	options := oneImport()
-	options.Scenario = "{validators: 1, slots_per_epoch: 4, slots: 96, proposal_share: 0}"
+	options.Scenario, options.Committee = "{operators: 5, validators: 1, slots_per_epoch: 4, slots: 96, proposal_share: 0}", others
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(0.7)
 		restoreFourth := takeImages(n, 4)
-		n.Pool.Do(importWith(keyOnTheChain(n), duty.Watermark{}))
+		n.Pool.Do(importToFour(keyOnTheChain(n)))
 		restoreOthers := takeImages(n, 1, 2, 3)
 		n.RunTo(56.5)
 		killAll(n, 1, 2, 3, 4)
