@@ -110,7 +110,7 @@ commands: ## the long tests of a pool's commands, which `make test` leaves out: 
 	@$(begin-tests); $(call go-test,commands,-timeout 30m -run '$(COMMANDS)' ./cmd/splitkey); $(end-tests)
 
 virtual-tests: ## the tests of whole operators in virtual time that `make test` and `make sweeps` leave out: a quarter of an hour of one core
-	@$(begin-tests); $(call go-test,virtual,-timeout 1h -run '$(NAMED)' -skip '$(SWEEPS)|$(FIRST_VIRTUAL)' $(VIRTUAL)); $(end-tests)
+	@$(begin-tests); $(call go-test,virtual,-count=1 -timeout 1h -run '$(NAMED)' -skip '$(SWEEPS)|$(FIRST_VIRTUAL)' $(VIRTUAL)); $(end-tests)
 
 sweeps: ## the tests that try many seeds, or a crash at every step, and other slow ones: half an hour of one core
 	@$(begin-tests); \
