@@ -4,7 +4,7 @@
 
 **Found by** the author of the fix for [M547](M547.md), as what that fix leaves.
 
-**How it shows.** The key becomes active after the upgrade from v0.2.0, and signs nothing until `pool migrate` or a vouch. Only the guard's refusal was run.
+**How it shows.** The key becomes active after the upgrade from v0.2.0, and signs nothing until `pool migrate` or a vouch. A tester saw it on real processes, where v0.3.0 signs. Case: only-queued-keys-wait-for-migration.
 
 **Cause.** Before the migration, views pass a key only on a disk that shows recent work, and these disks have no plan at all.
 

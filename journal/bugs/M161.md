@@ -10,6 +10,6 @@ It would need a delay on the lane, and a way to cancel during it. That was not s
 
 **An attempt that failed.** In `cba83755`, `pool migrate --gone` replaced the lost witnesses by a takeover that dropped no entry. Upgraded operators endorsed it if they had missed the witnesses themselves, and had their keys in use. It migrated such a pool on real processes.
 An outside tester then got 6 of 6 keys slashed with it. The witnesses were only cut off, and held keys by a move that restored operators had lost. They never heard the announcement of [S544](S544.md), and renewed each other's leases while the opening passed the former members.
-Nothing tells lost witnesses from those that are cut off with no execution node, so we undid it.
+Nothing tells lost witnesses from those that are cut off with no execution node, so we undid it. Cases: rescue-hides-a-move, rescued-witnesses-lease-a-halted-key.
 
 **Tests.** Marked as expected to fail: `TestAPoolMigratesWithoutHalfOfItsWitnesses` (`internal/pool/migration`).
