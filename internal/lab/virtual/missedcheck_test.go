@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -68,7 +67,6 @@ func TestAMemberThatHasLostAnImportHoldsUpNoCheck(t *testing.T) {
 
 func TestAMemberThatHasLostItsOnlyKeyHoldsUpNoCheck(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "C1222", `the key voted [1-9]\d* times before the restores`)
 	expectVotesAfterRestores(t, 1, 2, 3, 5)
 }
 
