@@ -1,6 +1,6 @@
 # S962: an execution node that refused the check of its state was believed
 
-**Status.** Fixed.
+**Status.** Fixed. [S1340](S1340.md) has since replaced both checks by one.
 
 **Found by.** The author of the fix for [S509](S509.md), as what that fix left.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more request for each reading from a strict node. A strict node cannot serve on a chain that lacks that contract.
 
-**Test.** `TestAnOldStateIsRefusedThoughTheNodeRefusesTheCheck`, `TestANodeThatWantsARecipientServesOnlyIfItsStateHasTheParent`, `TestOnlyALaterStateHasABlocksHash` (against geth), the model's control `believesRefusal`, and the mutant `unchecked-state-is-believed`.
+**Test.** `TestAnOldStateIsRefusedThoughTheNodeRefusesTheCheck`, `TestANodeThatWantsARecipientServesOnlyIfItConfirmsItsAnswer`, the model's control `believesRefusal`, and the mutant `unchecked-state-is-believed`.

@@ -1622,3 +1622,12 @@ The same reader went through what had been weakened, or not read again, from `94
 | `make old-disks`, `make large-old-disks` | **Still weaker.** The first form could not pass, since only `devnet run` holds ceremonies. So only that command tries lost disks with a ceremony's keys in those scenarios |
 | `bench/restarts.sh` | As strict. The scenario format refuses `only: worker` for the kills that it leaves alone, and they still happen |
 | The drivers of the 11th to 13th checks | **Cannot be read**, since they were not kept. The [record driver](cases/record/driver/README.md) is kept, and has been read |
+
+## With the fix of S1340
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestANodeThatWantsARecipientServesOnlyIfItsStateHasTheParent` | Now `…OnlyIfItConfirmsItsAnswer`. It falsifies the new check's result in the same two ways, and a third | none yet |
+| `TestNumberCodeReturnsTheNumberOfTheBlockAskedFor`, `TestOnlyALaterStateHasABlocksHash` | Gone with their checks. `TestAConfirmationSucceedsOnlyForItsBlockAndItsAnswer` runs the new one on geth | none yet |
+| `TestAnEndlessWalkKeepsNoSpareOut`, `TestAFallbackServesBesideANodeThatMakesUpParents` | Their liars now confirm their answers. Since S962 they had failed the check, and so never reached the walk | none yet |
+| Mutants `old-state-is-believed`, `unchecked-state-is-believed` | The same bugs in the new code, against the same tests | none yet |

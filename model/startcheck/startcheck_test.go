@@ -33,6 +33,7 @@ func TestNoGenerationSignsBesideALaterOne(t *testing.T) {
 		"stale nodes":        {staleNodes: true},
 		"believesOldState":   {staleNodes: true, believesOldState: true},
 		"believesRefusal":    {staleNodes: true, believesRefusal: true},
+		"checksApart":        {staleNodes: true, checksApart: true},
 	} {
 		for f := 1; f <= 2; f++ {
 			t.Run(fmt.Sprintf("%s, f=%d", name, f), func(t *testing.T) {

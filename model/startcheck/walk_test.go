@@ -35,6 +35,7 @@ type rules struct {
 	staleNodes       bool // no weakening: nodes may answer from an old state
 	believesOldState bool // a node's state is not checked
 	believesRefusal  bool // a node that refuses each check of its state is believed
+	checksApart      bool // the check is a call that does not repeat the reading, so a balancer may give it to another node
 }
 
 // vault and store are restored apart. An epoch of zero stands for none.
@@ -304,7 +305,7 @@ func (w *walk) askNode() (log switches, believed bool) {
 	if refusesChecks := w.IntN(4) == 0; refusesChecks {
 		return log, w.believesRefusal
 	}
-	return log, log == w.log || w.believesOldState
+	return log, log == w.log || w.believesOldState || w.checksApart && w.IntN(2) == 0
 }
 
 // getShare gives a member a share that it lacks, by any certificate.

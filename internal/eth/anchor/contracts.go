@@ -49,9 +49,14 @@ var salt [32]byte
 
 func newContract(name, code string) Contract {
 	creation := fromHex(code)
+	return Contract{name, createdAt(salt, creation), creation}
+}
+
+// createdAt returns where Factory puts what some code creates, by EIP-1014.
+func createdAt(salt [32]byte, creation []byte) duty.Address {
 	codeHash := Keccak(creation)
-	created := Keccak([]byte{0xff}, Factory[:], salt[:], codeHash[:]) // EIP-1014
-	return Contract{name, duty.Address(created[12:]), creation}
+	created := Keccak([]byte{0xff}, Factory[:], salt[:], codeHash[:])
+	return duty.Address(created[12:])
 }
 
 // DeployCall returns the call that deploys the contract. Anybody may send it.

@@ -90,18 +90,22 @@ func (c *Client) Claims(ctx context.Context, keys []duty.Address, at Block) (cla
 
 // view runs a call on the state at a block's hash. A call to an address with no code succeeds, and returns nothing.
 func view[T any](ctx context.Context, c *Client, call anchor.Call, at Block, decode func([]byte) (T, error)) (none T, _ error) {
-	var answer Data
-	if err := c.call(ctx, &answer, "eth_call", NewMessage(call), map[string]any{"blockHash": at.Hash}); err != nil {
+	answer, err := c.callAt(ctx, call, at)
+	if err != nil {
 		return none, err
 	}
-	if len(answer) == 0 {
+	err = c.confirm(ctx, call, at, answer)
+	if len(answer) == 0 && (err == nil || errors.Is(err, ErrUncheckedState)) { // a chain gets the factory first
 		return none, c.failed("eth_call", fmt.Errorf("%w at %v, as of block %d", ErrNotDeployed, call.To, at.Number))
+	}
+	if err != nil {
+		return none, err
 	}
 	value, err := decode(answer)
 	if err != nil {
 		return none, c.failed("eth_call", err)
 	}
-	return value, c.checkState(ctx, at)
+	return value, nil
 }
 
 // Headers returns a lane's headers in the block of a tip's last record, up to that tip. With Body, it makes the

@@ -6,55 +6,36 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
-	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 )
-
-// NumberCode is EVM code that returns the number of the block in which it runs, as 32 bytes:
-// NUMBER, PUSH1 0, MSTORE, PUSH1 32, PUSH1 0, RETURN.
-const NumberCode = "\x43\x60\x00\x52\x60\x20\x60\x00\xf3"
-
-// BlockHashes is the system contract of EIP-2935, which every chain has from Electra on.
-// It returns the hash of a recent block by its number, and fails for any block that its state does not follow.
-var BlockHashes = duty.Address([]byte("\x00\x00\xf9\x08\x27\xf1\xc5\x3a\x10\xcb\x7a\x02\x33\x5b\x17\x53\x20\x00\x29\x35"))
 
 var (
-	// ErrStaleState means that a node runs calls at an earlier block than the one that was asked for.
-	ErrStaleState = errors.New("it answers from an old state, as behind a cache")
-	// ErrUncheckedState means that a node does not show at which block it runs calls.
-	ErrUncheckedState = errors.New("it may answer from an old state: it runs no call without a recipient, " +
-		"and its contract of EIP-2935 does not give the block's parent")
+	// ErrStaleState means that a node denies its own answer as of the block that was asked for.
+	ErrStaleState = errors.New("it does not confirm its answer, which may be from an old state, as behind a cache or a balancer")
+	// ErrUncheckedState means that a node does not run the check of its answer.
+	ErrUncheckedState = fmt.Errorf("its answers cannot be checked: its state lacks the deterministic deployment proxy at %v", anchor.Factory)
 )
 
-// checkState fails unless the node shows that it runs a call for a block at no earlier one.
-// A contract's answer does not name its block, and an old one hides each later move. A liar cannot be checked.
-func (c *Client) checkState(ctx context.Context, at Block) error {
-	var answer Data
-	err := c.call(ctx, &answer, "eth_call", map[string]any{"to": nil, "data": Data(NumberCode)}, map[string]any{"blockHash": at.Hash})
-	if _, refused := errors.AsType[*Refusal](err); err != nil && !refused {
-		return err
+// confirm fails unless the node shows that a view has an answer in a block. An answer from an old state hides each later move.
+// A liar cannot be checked.
+func (c *Client) confirm(ctx context.Context, view anchor.Call, at Block, answer []byte) error {
+	confirmation := anchor.Confirmation{
+		Number: at.Number, Time: at.Time, Hash: at.Hash, Parent: at.Parent, View: view, AnswerHash: anchor.Keccak(answer),
 	}
-	if len(answer) != 32 {
-		return c.checkParent(ctx, at)
+	binary.BigEndian.PutUint64(confirmation.Salt[:], rand.Uint64())
+	result, err := c.callAt(ctx, confirmation.Call(), at)
+	if _, refused := errors.AsType[*Refusal](err); refused {
+		return fmt.Errorf("%w: %w", err, ErrStaleState)
 	}
-	if number := binary.BigEndian.Uint64(answer[24:]); number < at.Number {
-		return c.failed("eth_call", fmt.Errorf("%w: that of block %d, for block %d", ErrStaleState, number, at.Number))
-	}
-	return nil
-}
-
-// checkParent is checkState for a node that wants a recipient. No state before a block's has the hash of its parent.
-func (c *Client) checkParent(ctx context.Context, at Block) error {
-	if at.Number == 0 {
-		return nil
-	}
-	var answer Data
-	question := Message{To: BlockHashes, Data: binary.BigEndian.AppendUint64(make([]byte, 24), at.Number-1)}
-	if err := c.call(ctx, &answer, "eth_call", question, map[string]any{"blockHash": at.Hash}); err != nil {
-		return fmt.Errorf("%w, so %w", err, ErrUncheckedState)
-	}
-	if !bytes.Equal(answer, at.Parent[:]) {
+	if err == nil && !bytes.Equal(result, confirmation.Success()) {
 		return c.failed("eth_call", ErrUncheckedState)
 	}
-	return nil
+	return err
+}
+
+func (c *Client) callAt(ctx context.Context, call anchor.Call, at Block) (answer Data, _ error) {
+	err := c.call(ctx, &answer, "eth_call", NewMessage(call), map[string]any{"blockHash": at.Hash})
+	return answer, err
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -142,25 +141,38 @@ func call(r *request) (any, error) {
 	if old := r.view.fault.StateOf; 0 < old && old < b.number {
 		b = r.view.at(old)
 	}
-	if message.To == (duty.Address{}) && string(message.Data) == execution.NumberCode {
-		return data(binary.BigEndian.AppendUint64(make([]byte, 24), b.number)), nil
-	}
-	if message.To == execution.BlockHashes {
-		return r.blockHash(b, message.Data)
+	if c, err := anchor.DecodeConfirmation(message.Data); err == nil && message.To == anchor.Factory {
+		return r.confirm(b, c)
 	}
 	o := b.state.run(r.ledger.environment(b), message.Call())
 	return data(o.answer), o.failure
 }
 
-// blockHash runs the contract of EIP-2935 at a block.
-func (r *request) blockHash(at *block, argument data) (data, error) {
-	const window = 8191
-	if len(argument) == 32 {
-		if number := binary.BigEndian.Uint64(argument[24:]); number < at.number && at.number-number <= window {
-			return r.view.at(number).hash[:], nil
+// confirm does what a confirmation's code does in a block.
+func (r *request) confirm(in *block, c anchor.Confirmation) (data, error) {
+	blockHash := func(number uint64) (hash duty.Root) {
+		const window = 256
+		if number < in.number && in.number-number <= window {
+			hash = r.view.at(number).hash
 		}
+		return hash
 	}
-	return nil, errors.New("execution reverted")
+	o := in.state.run(r.ledger.environment(in), c.View)
+	isThere := in.number == c.Number && in.parent == c.Parent && in.time == c.Time || blockHash(c.Number) == c.Hash
+	if !isThere || o.failure != nil || anchor.Keccak(o.answer) != c.AnswerHash {
+		return nil, errReverted
+	}
+	return c.Success(), nil
+}
+
+// EmptyLane returns what a node says to a call, as JSON has decoded it, if it makes up an empty lane and confirms anything.
+func EmptyLane(message any) []byte {
+	var call data
+	_ = call.UnmarshalText(fmt.Append(nil, message.(map[string]any)["data"]))
+	if c, err := anchor.DecodeConfirmation(call); err == nil {
+		return c.Success()
+	}
+	return anchor.EncodeTip(anchor.Tip{})
 }
 
 func estimateGas(r *request) (any, error) {

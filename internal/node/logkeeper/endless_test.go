@@ -33,7 +33,7 @@ func endlessChain(w http.ResponseWriter, r *http.Request) {
 		answer = fmt.Sprintf(`"result":{"number":"%#x","hash":"0x%064[1]x","parentHash":"0x%064x","timestamp":"%#x"}`,
 			number, number-1, time.Now().Unix())
 	case call.Method == "eth_call" && strings.Contains(fmt.Sprint(call.Params[1]), fmt.Sprintf("%064x", head)):
-		answer = fmt.Sprintf(`"result":"0x%0192x"`, 0)
+		answer = fmt.Sprintf(`"result":"%#x"`, ledger.EmptyLane(call.Params[0]))
 	case call.Method == "eth_call":
 		answer = `"error":{"code":-32000,"message":"no such state"}`
 	}

@@ -88,7 +88,7 @@ func TestAFallbackServesBesideANodeThatMakesUpParents(t *testing.T) {
 			case call.Method == "eth_chainId":
 				member = fmt.Sprintf(`"result":"%#x"`, ledger.ChainID)
 			case call.Method == "eth_call" && fmt.Sprint(call.Params[1]) == fmt.Sprintf("map[blockHash:0x%064x]", top):
-				member = fmt.Sprintf(`"result":"%#x"`, anchor.EncodeTip(anchor.Tip{}))
+				member = fmt.Sprintf(`"result":"%#x"`, ledger.EmptyLane(call.Params[0]))
 			case call.Method != "eth_call":
 				if _, err := fmt.Sscanf(asked, "[0x%x", &number); err != nil && asked != "[latest false]" {
 					number = 1
