@@ -65,7 +65,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The pool's beacon node does not answer in full, so earnings and slashings may go unseen."}
       - alert: SplitkeyPoolNeedsALook
-        expr: splitkey_pool_finding_cases{cause=~"will_stop|newcomer_fails|old_head|fork_ahead|izar_key_renewal|izar_key_spent|izar_stranded|izar_exits|izar_misregistered|izar_key_lacking|izar_key_lost|list_missing|runs_twice|tpm_unreachable|retired|departure|log_differs|log_unreadable|policy_lacking|log_behind|no_finality"} > 0
+        expr: splitkey_pool_finding_cases{cause=~"will_stop|newcomer_fails|old_head|fork_ahead|izar_key_renewal|izar_key_spent|izar_stranded|izar_exits|izar_misregistered|izar_key_lacking|izar_key_lost|list_missing|runs_twice|tpm_unreachable|retired|departure|log_differs|log_unreadable|policy_lacking|log_behind|store_unread|no_finality"} > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The pool has the finding {{ $labels.cause }}. Its page says what to do."}

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -46,7 +47,7 @@ func showChainSpecCommand() *cobra.Command {
 		Example: "  splitkey chain-spec show http://localhost:5052",
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 		RunE: func(cmd *cobra.Command, urls []string) error {
-			claim, err := cli.ReadClaims(cmd.Context(), urls)
+			claim, err := cli.ReadClaims(cmd.Context(), beacon.System, urls)
 			if err == nil {
 				cli.Return(cmd, resultOfSpec(claim.Network, claim.Spec))
 				cli.Say(cmd, "%s", cli.DescribeChainSpec(claim.Network, claim.Spec))

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/keeper"
@@ -145,7 +146,7 @@ func (o *options) prepareOperator(cmd *cobra.Command, record *manifest.OperatorR
 			return config, fmt.Errorf("%w, or remove that file", err)
 		}
 	}
-	record.Network, record.ConfirmedSpec, err = cli.LearnNetwork(cmd, config.Beacon)
+	record.Network, record.ConfirmedSpec, err = cli.LearnNetwork(cmd, beacon.System, config.Beacon)
 	return config, err
 }
 

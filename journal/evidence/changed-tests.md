@@ -1631,3 +1631,10 @@ The same reader went through what had been weakened, or not read again, from `94
 | `TestNumberCodeReturnsTheNumberOfTheBlockAskedFor`, `TestOnlyALaterStateHasABlocksHash` | Gone with their checks. `TestAConfirmationSucceedsOnlyForItsBlockAndItsAnswer` runs the new one on geth | none yet |
 | `TestAnEndlessWalkKeepsNoSpareOut`, `TestAFallbackServesBesideANodeThatMakesUpParents` | Their liars now confirm their answers. Since S962 they had failed the check, and so never reached the walk | none yet |
 | Mutants `old-state-is-believed`, `unchecked-state-is-believed` | The same bugs in the new code, against the same tests | none yet |
+
+## With the fix of W1500
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestEveryCommandMeetsEveryTrouble`, `TestEachCommandHasARowInTheTable` | `setup`, `invite`, `serve` and `init` have rows, where they were exempt | none yet |
+| `TestACertificateIsRenewedWithNoRestart` | Follows a changed signature | none yet |

@@ -28,8 +28,8 @@ func ChainSpecFlag(cmd *cobra.Command) {
 }
 
 // ReadClaims returns what beacon nodes say of their network.
-func ReadClaims(ctx context.Context, urls []string) (beacon.Claim, error) {
-	node, err := beacon.New(urls...)
+func ReadClaims(ctx context.Context, seams beacon.Seams, urls []string) (beacon.Claim, error) {
+	node, err := beacon.NewWith(seams, urls...)
 	if err != nil {
 		return beacon.Claim{}, err
 	}
@@ -44,8 +44,8 @@ func ReadClaims(ctx context.Context, urls []string) (beacon.Claim, error) {
 }
 
 // LearnNetwork returns the beacon nodes' network, with a chain spec that is built in or that a person has confirmed.
-func LearnNetwork(cmd *cobra.Command, urls []string) (duty.Network, duty.ChainSpec, error) {
-	claim, err := ReadClaims(cmd.Context(), urls)
+func LearnNetwork(cmd *cobra.Command, seams beacon.Seams, urls []string) (duty.Network, duty.ChainSpec, error) {
+	claim, err := ReadClaims(cmd.Context(), seams, urls)
 	if err != nil {
 		return duty.Network{}, duty.ChainSpec{}, err
 	}
@@ -55,7 +55,7 @@ func LearnNetwork(cmd *cobra.Command, urls []string) (duty.Network, duty.ChainSp
 
 // ConfirmChainSpecOf is LearnNetwork for a folder that has its network already.
 func ConfirmChainSpecOf(cmd *cobra.Command, network duty.Network, urls []string) (duty.ChainSpec, error) {
-	claim, err := ReadClaims(cmd.Context(), urls)
+	claim, err := ReadClaims(cmd.Context(), beacon.System, urls)
 	if err != nil {
 		return duty.ChainSpec{}, err
 	}

@@ -141,7 +141,7 @@ func (o *poolOptions) preparePool(cmd *cobra.Command, options *folder.InitOption
 		return err
 	}
 	definition := &options.Definition
-	definition.Network, definition.ChainSpec, err = cli.LearnNetwork(cmd, o.beacons)
+	definition.Network, definition.ChainSpec, err = cli.LearnNetwork(cmd, o.seams, o.beacons)
 	if err != nil {
 		return err
 	}

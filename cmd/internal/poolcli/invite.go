@@ -30,6 +30,7 @@ const (
 type deskOptions struct {
 	address, listen string
 	operators       int
+	openPort        portOpener
 }
 
 func (d *deskOptions) flags(cmd *cobra.Command, operators int) {
@@ -54,7 +55,7 @@ func (d *deskOptions) listenFor(address string) (net.Listener, error) {
 	if err := invitation.CheckAddress(address); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", cmp.Or(d.listen, sockets.ListenFor(address)))
+	listener, err := d.openPort(cmp.Or(d.listen, sockets.ListenFor(address)))
 	if err != nil {
 		return nil, fmt.Errorf("%w; name a free port with --address HOST:PORT", err)
 	}
@@ -140,7 +141,7 @@ The command takes no password and no lock, so it can run for days beside other c
 		Example: "  splitkey pool invite --dir tidewell --address pool.example.org:" + deskPort,
 		Args:    cobra.NoArgs,
 	}
-	var options deskOptions
+	options := deskOptions{openPort: o.openPort}
 	options.flags(cmd, 1)
 	life := cmd.Flags().Duration("for", 24*time.Hour, "how long the link works")
 	cli.Check(cmd, "for", cli.Between(life, time.Millisecond, 365*24*time.Hour))

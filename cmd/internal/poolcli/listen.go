@@ -2,7 +2,6 @@ package poolcli
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -18,6 +17,12 @@ import (
 )
 
 const shortestToken = 16
+
+// portOpener listens on a host:port.
+type portOpener func(address string) (net.Listener, error)
+
+// openSystemPort leaves TCP's keep-alives on, by which a command learns that a waiting caller has gone.
+func openSystemPort(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 
 // listenOptions say where `pool serve` listens, and whom it answers.
 type listenOptions struct {
@@ -76,12 +81,12 @@ func readToken(path string) (string, error) {
 }
 
 // listen goes by the address that the listener has got, since a name may stand for any.
-func (l *listenOptions) listen(ctx context.Context) (_ net.Listener, url string, _ error) {
+func (l *listenOptions) listen(open portOpener) (_ net.Listener, url string, _ error) {
 	secure, err := l.tlsConfig()
 	if err != nil {
 		return nil, "", err
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", l.address)
+	listener, err := open(l.address)
 	if err != nil {
 		return nil, "", fmt.Errorf("%w; choose another address with --listen", err)
 	}

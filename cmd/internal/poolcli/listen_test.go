@@ -68,11 +68,11 @@ func (l *listenOptions) issue(t *testing.T) *x509.CertPool {
 
 func TestACertificateIsRenewedWithNoRestart(t *testing.T) {
 	l := listenOptions{address: "127.0.0.1:0", certificateFile: filepath.Join(t.TempDir(), "chain"), keyFile: filepath.Join(t.TempDir(), "key")}
-	if _, _, err := l.listen(t.Context()); !errors.Is(err, os.ErrNotExist) {
+	if _, _, err := l.listen(openSystemPort); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("with no files: %v", err)
 	}
 	first := l.issue(t)
-	listener, url, err := l.listen(t.Context())
+	listener, url, err := l.listen(openSystemPort)
 	if err != nil || !strings.HasPrefix(url, "https://") {
 		t.Fatal(url, err)
 	}

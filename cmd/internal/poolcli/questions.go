@@ -58,7 +58,7 @@ func (d *deskOptions) question() cli.Question {
 func checkNameAnswer(answer string) (string, error) { return answer, manifest.CheckName(answer) }
 
 func (s *setup) checkBeaconAnswer(answer string) (string, error) {
-	_, err := cli.ReadClaims(s.cmd.Context(), typed.SplitURLs(answer))
+	_, err := cli.ReadClaims(s.cmd.Context(), s.seams, typed.SplitURLs(answer))
 	return answer, err
 }
 

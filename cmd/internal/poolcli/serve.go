@@ -26,6 +26,7 @@ type serveOptions struct {
 	listenOptions
 	history, accounts string
 	jobs              jobs
+	openPort          portOpener
 }
 
 // serveResult is what `pool serve` prints once it listens.
@@ -43,7 +44,7 @@ func serveCommand(o *poolOptions) *cobra.Command {
 			"Only --mend and --api-token-file take the password and the hot key. They lock the folder during a replacement or a job.",
 		Args: cobra.NoArgs,
 	}
-	var s serveOptions
+	s := serveOptions{openPort: o.openPort}
 	s.addFlags(cmd)
 	cmd.Flags().StringVar(&s.history, "history", "",
 		"the `FILE` that keeps the last 30 days (default: "+historyFile+" in the pool's folder)")
@@ -91,7 +92,7 @@ func (o *poolOptions) usualAccounts(history string) string {
 
 // serve runs until ctx ends. m is nil unless this process fixes the pool.
 func (s serveOptions) serve(ctx context.Context, p openPool, m *autoreplace.Replacer) error {
-	listener, url, err := s.listen(ctx)
+	listener, url, err := s.listen(s.openPort)
 	if err != nil {
 		return err
 	}

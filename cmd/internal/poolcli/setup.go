@@ -45,7 +45,7 @@ If setup is interrupted, run it again. It goes on where it stopped.`,
 		Example: "  splitkey pool setup --dir tidewell",
 		Args:    cobra.NoArgs,
 	}
-	s := &setup{poolOptions: o, cmd: cmd}
+	s := &setup{poolOptions: o, cmd: cmd, desk: deskOptions{openPort: o.openPort}}
 	newPoolFlags(cmd, &s.init)
 	o.guardianFlags(cmd)
 	o.paymentFlags(cmd)

@@ -25,6 +25,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -48,18 +49,15 @@ const (
 	longestCommand = 64 + 10
 	// poolsNode is the ledger's number of the pool's first execution node.
 	poolsNode = 100
+	token     = "whoever-may-see-the-page"
 )
 
 var funds = big.NewInt(1e18)
 
 func TestEachCommandHasARowInTheTable(t *testing.T) {
 	root, covered := Root(), map[*cobra.Command]bool{}
-	lines := slices.Clone(listeners)
 	for _, r := range rows {
-		lines = append(lines, r.line)
-	}
-	for _, line := range lines {
-		cmd, _, _ := root.Find(strings.Fields("pool " + line))
+		cmd, _, _ := root.Find(strings.Fields("pool " + r.line))
 		covered[cmd] = true
 	}
 	for left := root.Commands(); len(left) > 0; left = slices.Concat(left[1:], left[0].Commands()) {
@@ -141,7 +139,11 @@ func newTable(n *virtual.Network) *table {
 
 	password, keys := filepath.Join(n.Pool.Dir, "password"), n.Pool.Keys()
 	t.flags = []string{"--json", "--dir", n.Pool.Dir, "--password-file", password, "--beacon", n.Pool.Node.URL, "--execution", first.URL}
+	free := must(n.Pool.Seams().Sockets.Listen(":9190"))
+	must(0, free.Close())
+	claim := must(cli.ReadClaims(n.T.Context(), n.Pool.Seams(), []string{n.Pool.Node.URL}))
 	t.words = []string{
+		"PORT", free.Addr().String(), "TOKEN", token, "SPEC", manifest.Fingerprint(claim.Network, claim.Spec),
 		"GUARDIAN", "--guardian " + filepath.Join(n.Pool.Dir, "guardian.vault") + " --guardian-password-file " + password,
 		"PASSWORD", password, "TMP", t.tmp, "PAYER", t.payer.String(), "KEY1", keys[0].String(), "KEY2", keys[1].String(),
 		"RECORD", filepath.Join(n.Operator(5).Dir, "record.json"), "ADDRESS", "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed",
@@ -149,11 +151,12 @@ func newTable(n *virtual.Network) *table {
 		"HOTKEY", n.Pool.Log().HotKey.Key.String(), "OTHERKEY", withChecksum(manifest.KeyOf(testpool.Key("other"))),
 	}
 	for id, record := range n.Pool.Log().Operators {
-		t.words = append(t.words, fmt.Sprint("OP", id), record.Name)
+		t.words = append(t.words, fmt.Sprint("OP", id), record.Name, fmt.Sprint("DIR", id), n.Operator(uint32(id)).Dir)
 	}
 	for name, text := range map[string][]byte{
 		"settings.csv":      fmt.Appendf(nil, "pubkey,gas_limit\n%v,45000000\n", keys[1]),
 		"keystore.json":     must(json.Marshal(must(interop.KeystoreOf(must(tbls.GenerateKey(rand.Reader)), "the keystore's")))),
+		"token":             []byte(token),
 		"keystore.password": []byte("the keystore's"),
 	} {
 		must(0, os.WriteFile(filepath.Join(t.tmp, name), text, 0o600))
@@ -215,8 +218,12 @@ type answer struct {
 	code     cli.Code // empty after a success
 }
 
-func (t *table) run(line string, interrupts bool) (a answer) {
-	ctx, cancel := context.WithTimeout(t.T.Context(), longestCommand*slotsPerEpoch*t.Chain.SlotLength)
+func (t *table) run(line string, interrupts bool) answer {
+	return t.runUntil(t.T.Context(), line, interrupts)
+}
+
+func (t *table) runUntil(ctx context.Context, line string, interrupts bool) (a answer) {
+	ctx, cancel := context.WithTimeout(ctx, longestCommand*slotsPerEpoch*t.Chain.SlotLength)
 	defer cancel()
 	if interrupts {
 		t.arrived.Store(0)
@@ -224,7 +231,7 @@ func (t *table) run(line string, interrupts bool) (a answer) {
 		defer t.onTransaction.Store(nil)
 	}
 	var document, words lockedBuffer
-	root := rootWith(t.Pool.Seams())
+	root := rootWith(t.Pool.Seams(), t.Pool.Seams().Sockets.Listen)
 	root.SetIn(strings.NewReader(""))
 	root.SetOut(&document)
 	root.SetErr(&words)
@@ -238,12 +245,51 @@ func (t *table) run(line string, interrupts bool) (a answer) {
 	return a
 }
 
+// ask runs a row's command once.
+func (t *table) ask(r row, interrupts bool) answer {
+	defer t.addFlags(strings.Fields(t.expand(r.lastFlags))...)()
+	if r.page != "" {
+		return t.visit(r)
+	}
+	return t.run(r.line, interrupts)
+}
+
+// visit lets a command serve for three epochs, and stops it. Its page then is its whole answer.
+func (t *table) visit(r row) answer {
+	ctx, stop := context.WithCancel(t.T.Context())
+	page := make(chan []byte)
+	go func() {
+		time.Sleep(3 * slotsPerEpoch * t.Chain.SlotLength)
+		text := t.fetch(t.expand(r.page))
+		stop()
+		page <- text
+	}()
+	a := t.runUntil(ctx, r.line, false)
+	if text := <-page; a.code == "" {
+		a.text = string(text)
+		_ = json.Unmarshal(text, &a.document) // any other page lacks the values that the row wants
+	}
+	return a
+}
+
+// fetch returns a page, or the error in its place.
+func (t *table) fetch(url string) []byte {
+	client := http.Client{Transport: sockets.Transport(t.Pool.Seams().Sockets), Timeout: time.Minute}
+	defer client.CloseIdleConnections()
+	response, err := client.Do(must(http.NewRequestWithContext(t.T.Context(), http.MethodGet, url, nil)))
+	if err != nil {
+		return []byte(err.Error())
+	}
+	defer func() { _ = response.Body.Close() }()
+	return must(io.ReadAll(response.Body))
+}
+
 func (t *table) try(r row, trouble trouble) {
 	paidBefore, recordsBefore := t.spent()
 	end := trouble.begin(t)
-	got := t.run(r.line, !r.once && trouble.name != healthy.name)
+	got := t.ask(r, !r.once && trouble.name != healthy.name)
 	if got.code == cli.Interrupted {
-		got = t.run(r.line, false)
+		got = t.ask(r, false)
 	}
 	end()
 	isExcused := regexp.MustCompile(trouble.source).MatchString(got.text)
@@ -251,7 +297,7 @@ func (t *table) try(r row, trouble trouble) {
 		got.code = r.code
 	} else if isExcused && (!t.isHealthy(r, got) || paid-paidBefore < r.pays) {
 		t.RunFor(t.Chain.SlotLength)
-		got = t.run(r.line, false)
+		got = t.ask(r, false)
 	}
 	if !t.isHealthy(r, got) {
 		t.T.Errorf("pool %s: want the code %q and %q, or a word of the trouble; got:\n%.2000s", r.line, r.code, r.want, got.text)

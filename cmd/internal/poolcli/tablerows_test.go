@@ -20,11 +20,15 @@ type row struct {
 	want   []string // PATH=VALUE, in its document
 	once   bool     // each run orders anew, so it is neither interrupted, nor repeated once it has sent
 	then   func(*table)
+
+	lastFlags string // these overrule the table's
+	page      string // for a command that serves until it is stopped: the URL of its document
 }
 
 var rows = []row{
 	{line: "status", want: []string{"validators.#=2", "log.height=2"}, then: func(t *table) { t.RunTo(slotsWithDuties) }},
 	{line: "version"},
+	{line: "serve --listen PORT --token-file TMP/token", page: "http://any:TOKEN@PORT/v1/pool", want: []string{"signing.unknown=0", "status.active=2", "log.final_height=2"}},
 	{line: "deploy", want: []string{"deployed=0"}},
 	{line: "payer", want: []string{"account=PAYER"}},
 	{line: "status --load", want: []string{"validators=2"}},
@@ -78,12 +82,16 @@ var rows = []row{
 	{line: "request exit NEWKEY"},
 	{line: "exit KEY1 --save TMP/exits.json GUARDIAN", want: []string{"exits.0.state=saved"}},
 	{line: "broadcast TMP/exits.json --yes", want: []string{"exits.#=1"}},
+	{line: "invite --address PORT --for 1m", code: cli.Failed},
+	{
+		line: "init DIR1/record.json DIR2/record.json DIR3/record.json RECORD --name second --withdrawal-address ADDRESS " +
+			"--fee-recipient ADDRESS --guardian-key OTHERKEY --guardian-threshold 1 --chain-spec SPEC",
+		lastFlags: "--dir TMP/second", want: []string{"name=second"},
+	},
+	{line: "plan --validators 1 --committee OP1,OP2,OP3,OP5", want: []string{"validators.#=1"}},
+	{line: "setup --address PORT --validators 1 GUARDIAN", pays: 2},
 	{line: "payer --send-to ADDRESS --yes", pays: 1, others: 1},
 }
-
-// listeners are the commands that open a port and run until they are stopped, and init, which comes before any pool.
-// The walk-throughs of package e2e run them.
-var listeners = []string{"setup", "invite", "serve", "init"}
 
 // trouble is a fault that lasts while a row's command runs.
 type trouble struct {

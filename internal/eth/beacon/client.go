@@ -50,9 +50,10 @@ type Client struct {
 
 // New returns a client of the nodes at some http or https URLs, the first being preferred. It sends nothing yet.
 // A URL that ends in #headers=/path/to/file has that file's headers sent to its node.
-func New(addresses ...string) (*Client, error) {
-	return NewWith(Seams{Sockets: sockets.TCP, Monotonic: monotonic.Now}, addresses...)
-}
+func New(addresses ...string) (*Client, error) { return NewWith(System, addresses...) }
+
+// System is this machine's network and clock.
+var System = Seams{Sockets: sockets.TCP, Monotonic: monotonic.Now}
 
 // Seams are where the lab can replace a client's network and its clock. Both must be set.
 type Seams struct {

@@ -346,6 +346,10 @@ var (
 		cause: "log_behind", severity: Warning, title: "The pool's log may be behind",
 		fix: "Fix our execution node, or name another with --execution. Until then changes wait, and this report may lack validators.",
 	})
+	storeUnread = define(kind{
+		cause: "store_unread", severity: Warning, title: "The pool's store cannot be read",
+		fix: "Fix the store, or name it with --store. Until then this report may lack the plan, and which deposits are written.",
+	})
 )
 
 // Repeats reports whether a finding only says again what the report's Log or Departed does.

@@ -28,6 +28,8 @@ type Roster struct {
 	Rule      []string // what the auto-replace policy waits for
 	Shared    []placement.SharedCause
 
+	StoreProblem string // why the pool's store cannot be read
+
 	Staking        []requests.Validator
 	StakingProblem string // why the folder's leanXMSS keys cannot be read
 
@@ -73,6 +75,9 @@ func RosterOf(p *coordinator.Pool, look coordinator.Look) (*Roster, error) {
 	r.Rule = rule.Lines()
 	shared, err := look.SharedCauses()
 	r.Shared = shared.Causes
+	if unread := p.Unread().Store; unread != nil {
+		r.StoreProblem = unread.Error()
+	}
 	return r, err
 }
 

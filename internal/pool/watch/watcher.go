@@ -182,7 +182,7 @@ func (w *Watcher) followRoster(ctx context.Context) {
 	const restFactor = 4
 	for wait.Sleep(ctx, w.pace().betweenQuestions()) {
 		longest := w.pace().epoch
-		if w.roster.Load().mayBeBehind() || *w.rosterProblem.Load() != "" {
+		if last := w.roster.Load(); last.mayBeBehind() || last.StoreProblem != "" || *w.rosterProblem.Load() != "" {
 			longest = w.pace().slot
 		}
 		select {
