@@ -1597,6 +1597,16 @@ None of the five promises of [safety.md](../../docs/safety.md) has changed. Thes
 | Payouts can fail until a flag names an account's owner | They guessed before |
 | Within an hour, the same `pool delegate` renews only with `--renew` | It counts as a repeat |
 
+## A lease runs from a reading
+
+The announcement of an opening is gone: [S544](../bugs/S544.md). Second reader: none yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAHealthyPoolSignsThroughItsMigrationWithNoExecutionNodes` | **Weaker.** As `…BesideAMemberWithNoExecutionNode`, one member is dead and one lacks a node | With no node at all, it demanded what slashes in `TestLaterWitnessesWithNoExecutionNodeStopAtAnOpening` |
+| `TestNoOpeningIsSentThatTheWitnessesHaveNotNoted`, two controls of the model and their mutants | Deleted | No rule rests on an announcement. The control `assentsUnread` takes their place |
+| Three tests of `logkeeper/lease_test.go` | The opening lands, and two witnesses have nodes. `TestOnlyOverFObjectionsEndALeaseForGood` has the single objection and the lasting refusal | They announced it |
+
 ## Checks that had stayed weaker at v0.3.0
 
 The same reader went through what had been weakened, or not read again, from `943b0e31` to `9dc43b6c`. Its three repairs have had no second reader.

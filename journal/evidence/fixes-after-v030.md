@@ -10,7 +10,7 @@
 |---|---|
 | The lane | A migration ends in a void record, [the epilogue](../decisions/epilogue.md) |
 | Links and steps | A keeper's token, a field for a sighting, and the steps `list-dropped` and `offer-old-log` |
-| Links and steps, later | Frames for leaves and for peers' tokens, which v0.3.0 drops, and a step for the witnesses' leases |
+| Links and steps, later | Frames for leaves and for peers' tokens, which v0.3.0 drops, and fields for the witnesses' leases |
 | An operator's folder | `peers.tokens` is new, and a witness saves each opening that it hears of |
 | A backup | It has the old log, so v0.3.0 cannot restore one of a migrated pool |
 | A pool's folder | `ordered-here.json`, `orders.cbor` and `receipts.json` are new. Drafts, sheets and handovers have new optional fields |
@@ -18,7 +18,7 @@
 ## Availability
 
 - An idle committee of an unmigrated pool [waits for the migration](../decisions/before-the-migration.md). So does a new key whose members have no active one: [M1040](../bugs/M1040.md).
-- In such a pool, a member with no execution node stops unless it reaches 2f + 1 witnesses: [S544](../bugs/S544.md).
+- In such a pool, a member with no execution node stops unless it reaches f + 1 upgraded witnesses that have one: [S544](../bugs/S544.md).
 - A member that has not passed its start check signs no sync message or registration either: [W511](../bugs/W511.md).
 - Members that miss an import's check may need a node with old states, or a second import: [S961](../bugs/S961.md).
 - Nodes that differ leave a gap in the books: [W1120](../bugs/W1120.md).

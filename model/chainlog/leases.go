@@ -5,17 +5,17 @@ const (
 	// haltBinds: two epochs after the opening, the holders whose generation it has ended plan no more.
 	haltBinds = "halt_binds"
 
-	signsWithNoNode = "goal: the holders sign on, although nobody has an execution node"
+	signsWithNoNode = "goal: the holders sign on, although they have no execution node"
 )
 
 // leases is one key whose generation the opening ends, by a halt or by leaving its move out. Its holders act as one, and
-// read the lane, ask the witnesses or restart whenever they like, or never. Of four witnesses one lies. No witness need
-// have a node, and all can be restored once the holders have heard them object. The zero value of each switch is the rule.
+// read the lane, ask the witnesses or restart whenever they like, or never. Of those witnesses f lie, so one honest assent
+// is enough. They need not be the ones that have signed the opening, so only the lane tells them of it. Once the holders
+// have heard them object, they can be restored to a log by which they pass over it. The zero value of each switch is the rule.
 type leases struct {
 	noLease         bool // holders plan for as long as their key is in use
-	fewAssents      bool // the word of f+1 witnesses renews a lease
-	unannounced     bool // the pool sends the opening although too few witnesses have saved it
-	announcedInRAM  bool // a witness's restart loses the announcement
+	fewAssents      bool // the word of f witnesses renews a lease
+	assentsUnread   bool // a witness's word holds for the present, whenever it has read the lane
 	forgetsRefusal  bool // witnesses that have objected can renew the lease later
 	trustsYoungLane bool // the former members go by an opening as soon as the head has it
 }
@@ -23,7 +23,8 @@ type leases struct {
 const leaseLength = 2
 
 type leaseState struct {
-	knowing int  // honest witnesses that have the announcement
+	objects bool // the honest witness has read the opening
+	vetted  int  // epochs of a lease from its last reading
 	left    int  // epochs of the lease, with the present one
 	refused bool // f+1 witnesses have objected
 	hasRead bool // the holders have read the opening
@@ -35,27 +36,30 @@ type leaseState struct {
 func (leases) start() leaseState { return leaseState{} }
 
 func (m leases) steps(s leaseState, take func(leaseState, label)) {
-	const honest = 3
 	step := stepsFrom(s, take)
 	step(func(s *leaseState) {
-		s.left, s.age, s.unread = max(s.left-1, 0), min(s.age+count(s.opened), leaseLength), min(s.unread+1, leaseLength)
+		s.left, s.vetted = max(s.left-1, 0), max(s.vetted-1, 0)
+		s.age, s.unread = min(s.age+count(s.opened), leaseLength), min(s.unread+1, leaseLength)
 	}, "an epoch passes")
 	step(func(s *leaseState) { s.left, s.hasRead, s.unread = leaseLength, s.opened, 0 }, "the holders read the lane")
-	step(func(s *leaseState) { s.knowing = min(s.knowing+1, honest) }, "a witness saves the announcement")
-	if !s.refused { // a start with no node passes no start check
+	step(func(s *leaseState) { s.vetted, s.objects = leaseLength, s.opened }, "an honest witness reads the lane")
+	step(func(s *leaseState) { s.opened = true }, "the opening lands")
+	if s.refused {
+		step(func(s *leaseState) { s.objects = false }, "the witnesses are restored")
+	} else { // a start with no node passes no start check
 		step(func(s *leaseState) { s.left = 0 }, "the holders restart")
 	}
-	if s.knowing >= honestQuorum || m.unannounced {
-		step(func(s *leaseState) { s.opened = true }, "the opening lands")
-	}
-	if honest-s.knowing >= honestQuorum-count(m.fewAssents) && (!s.refused || m.forgetsRefusal) {
-		step(func(s *leaseState) { s.left = leaseLength }, "the liar and the witnesses that know nothing renew the lease")
-	}
-	if s.knowing > 0 {
+	if s.objects {
 		step(func(s *leaseState) { s.refused = true }, "f+1 witnesses object")
 	}
-	if s.refused || m.announcedInRAM {
-		step(func(s *leaseState) { s.knowing = 0 }, "the witnesses forget")
+	if s.refused && !m.forgetsRefusal {
+		return
+	}
+	if !s.objects {
+		step(func(s *leaseState) { s.left = max(s.left, s.vetted) }, "the liars and an honest witness assent")
+	}
+	if m.fewAssents || m.assentsUnread && !s.objects {
+		step(func(s *leaseState) { s.left = leaseLength }, "witnesses renew the lease with no honest reading")
 	}
 }
 

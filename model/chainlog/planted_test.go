@@ -158,8 +158,7 @@ var planted = map[string]string{
 
 	"noLease":         "lease-never-ends",
 	"fewAssents":      "lease-by-few-witnesses",
-	"unannounced":     "lease-opening-unannounced",
-	"announcedInRAM":  "lease-announcement-is-lost",
+	"assentsUnread":   "lease-by-witnesses-with-no-node",
 	"forgetsRefusal":  "lease-forgets-a-refusal",
 	"trustsYoungLane": "lease-is-not-awaited",
 

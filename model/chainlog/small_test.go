@@ -170,8 +170,7 @@ func TestLeases(t *testing.T) {
 	expectAll(t, signsWithNoNode, map[leases]string{
 		{noLease: true}:         haltBinds,
 		{fewAssents: true}:      haltBinds,
-		{unannounced: true}:     haltBinds,
-		{announcedInRAM: true}:  haltBinds,
+		{assentsUnread: true}:   haltBinds,
 		{forgetsRefusal: true}:  haltBinds,
 		{trustsYoungLane: true}: noOverlap,
 	})

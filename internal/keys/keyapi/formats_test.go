@@ -32,7 +32,6 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, FetchBody)
 	checkStep(t, Ending)
 	checkStep(t, OfferOldLog)
-	checkStep(t, AnnounceOpening)
 	checkStep(t, Rehearse)
 	checkStep(t, Open)
 	checkStep(t, Deal)

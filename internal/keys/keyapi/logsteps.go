@@ -1,7 +1,6 @@
 package keyapi
 
 import (
-	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 )
@@ -21,9 +20,6 @@ var (
 	// OfferOldLog brings the whole old log, page by page from its first entry, to an operator that reports LacksOldLog,
 	// or before the migration to a witness that is behind.
 	OfferOldLog = declare[[]poollog.Decided, None]("offer-old-log", maxWithEntries)
-
-	// AnnounceOpening has a witness save the guardian's signed opening, before the pool sends it.
-	AnnounceOpening = declare[mandate.Mandate, None]("announce-opening", maxWithEntries)
 )
 
 // LacksOldLog is the Problem in the Readings of an operator whose old log does not lead to the lane's opening.

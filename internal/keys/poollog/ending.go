@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
@@ -24,10 +25,12 @@ type Ending struct {
 	Signature *manifest.Signature `codec:"4,signature"`
 	// Endorsement is an upgraded witness's vote for the dead end that names its copy's witnesses.
 	Endorsement manifest.Signature `codec:"100,dead_end_endorsement"`
-	// Openings has the end of each opening that the operator has read, or that the pool has announced to it.
+	// Openings has the end of each opening that the operator has read.
 	Openings []manifest.Digest `codec:"101,opening_ends"`
 	Halts    bool              `codec:"102,halts"` // an opening halts a key of the caller, or may
-	Unknown  codec.Unknown
+	// Vetted is the epoch up to which the operator has read the lane for those, or 0.
+	Vetted  duty.Epoch `codec:"103,vetted_epoch"`
+	Unknown codec.Unknown
 }
 
 // SignEnd returns an upgraded witness's signature on the last entry of its copy.
@@ -93,6 +96,7 @@ type Copy struct {
 	signersAfter map[manifest.Digest]signers // each entry, and the definition
 	links        []manifest.Digest           // the entries of its lineage
 	takenOverBy  []manifest.Guardian         // at each takeover
+	namings      []manifest.Digest           // each mandate that names a guardian, confirmed or not
 }
 
 // signers are those who can end the log at an entry.
@@ -126,6 +130,9 @@ func Verify(definition manifest.PoolDefinition, entries []Decided) (Copy, error)
 		c.signersAfter[c.Entry] = c.signers()
 		if entries[i].Takeover() != nil {
 			c.takenOverBy = append(c.takenOverBy, c.Guardian)
+		}
+		if m := entries[i].Mandate; m != nil && m.Guardian != nil {
+			c.namings = append(c.namings, m.Digest())
 		}
 	}
 	for _, link := range linksOf(entries) {

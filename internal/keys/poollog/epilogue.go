@@ -67,7 +67,7 @@ type Scout struct {
 	// Operators has those of the epilogues and of the admissions, the latest first.
 	Operators []manifest.OperatorRecord
 	DeadEnd   *Decided // nil unless the scout's copy takes it
-	// HasOpening says that the guardian of the scout's copy has signed an opening. No former or named one can cause that.
+	// HasOpening says that the guardian of the scout's copy has signed an opening, or another guardian a credible one.
 	HasOpening bool
 
 	old         Copy
@@ -117,6 +117,7 @@ func (s *Scout) follow(m *mandate.Mandate) {
 	case m.OpenLane != nil:
 		s.HasOpening = s.HasOpening || hasSigned(s.old.Guardian)
 		if guardian, exists := s.old.Claimant(m.OpenLane); exists && hasSigned(guardian) {
+			s.HasOpening = s.HasOpening || s.old.isCredible(m.OpenLane)
 			s.trust(guardian)
 			s.sealers[lane.Ed25519Sealer(m.OpenLane.HotKey.Ed25519)] = true
 		}

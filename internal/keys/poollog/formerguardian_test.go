@@ -56,10 +56,11 @@ func TestAGuardianThatNeverTookOverCannotBarTheMigration(t *testing.T) {
 }
 
 // expectNoBar has a former guardian claim a longer log than a pool's.
-func expectNoBar(t *testing.T, whole, former branch) {
+func expectNoBar(t *testing.T, whole, former branch, moreLinks ...[]byte) {
 	t.Helper()
 	pool := whole.log.Lane()
-	if verdict := pool.Land(former.opening(func(o *mandate.OpenLane) { o.End = manifest.Digest{1} })); pool.State.Opened {
+	madeUp := former.opening(func(o *mandate.OpenLane) { o.End, o.Lineage = manifest.Digest{1}, append(o.Lineage, moreLinks...) })
+	if verdict := pool.Land(madeUp); pool.State.Opened {
 		t.Fatalf("the former guardian has opened the lane: %v", verdict)
 	}
 	if verdict := pool.Land(whole.opening()); !pool.State.Opened {
@@ -110,4 +111,15 @@ func TestSomeFalseOpeningsAreTrueOnesOfALogThatTheReaderCannotRuleOut(t *testing
 			t.Errorf("%s: the reader passes over an opening that others have taken", name)
 		}
 	}
+}
+
+// Upgraded witnesses endorse the dead end for whoever asks, and any guardian can sign it.
+func TestTheDeadEndsEndorsementsHelpNoFormerGuardianToBarTheMigration(t *testing.T) {
+	former := firstBranch()
+	whole := former.withGuardian(1)
+	witnesses := whole.log.State.Witnesses.IDs()
+	deadEnd := poollog.DeadEnd(whole.log.State.Pool, witnesses)
+	deadEnd.Quorum = oldlog.Votes(poollog.Endorse, 0, deadEnd.Entry, witnesses...)
+	deadEnd.Mandate.Sign(former.guardian)
+	expectNoBar(t, whole, former, poollog.DecidedFormat.Encode(deadEnd))
 }

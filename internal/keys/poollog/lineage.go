@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -44,20 +45,22 @@ type link struct {
 	signer manifest.Guardian
 	// A takeover is endorsed if the copy knows its witnesses, and it has their votes.
 	isTakeover, isEndorsed bool
+	isNewNaming            bool // it names a guardian, by a mandate that the copy lacks
 }
 
 // trace also returns the last guardian. It fails unless the guardian before each link has signed it, from the definition's on.
+// No log has the dead end, whose endorsements anybody can get.
 func (c Copy) trace(lineage [][]byte) (links []link, last manifest.Guardian, valid bool) {
 	last = c.Definition.Guardian
 	for _, encoded := range lineage {
 		entry, err := DecidedFormat.Decode(encoded)
-		if err != nil || entry.Mandate == nil || entry.Mandate.Verify(c.Pool, last) != nil {
+		if err != nil || entry.Mandate == nil || entry.IsDeadEnd(c.Pool) || entry.Mandate.Verify(c.Pool, last) != nil {
 			return nil, manifest.Guardian{}, false
 		}
 		l := link{digest: entry.Digest(), signer: last}
 		switch order := entry.Mandate.Order; {
 		case order.Guardian != nil:
-			last = *order.Guardian
+			last, l.isNewNaming = *order.Guardian, !slices.Contains(c.namings, entry.Mandate.Digest())
 		case order.Takeover != nil:
 			witnesses, err := c.Operators.Committee(order.Takeover.Witnesses)
 			l.isTakeover, l.isEndorsed = true, err == nil && entry.Quorum.Check(witnesses, Endorse, l.digest) == nil
@@ -96,8 +99,30 @@ func (c Copy) Claimant(order *mandate.OpenLane) (_ manifest.Guardian, exists boo
 
 // mayHaveGoneOn reports whether a guardian is ours, or was in force where one of our takeovers has left a branch.
 func (c Copy) mayHaveGoneOn(guardian manifest.Guardian) bool {
-	is := func(g manifest.Guardian) bool {
-		return g.Threshold == guardian.Threshold && slices.Equal(g.Keys, guardian.Keys)
-	}
+	is := func(g manifest.Guardian) bool { return isSame(g, guardian) }
 	return is(c.Guardian) || slices.ContainsFunc(c.takenOverBy, is)
+}
+
+func isSame(a, b manifest.Guardian) bool {
+	return a.Threshold == b.Threshold && slices.Equal(a.Keys, b.Keys)
+}
+
+// isCredible reports whether another guardian's opening shows more than a former or a named one can make up alone.
+func (c Copy) isCredible(order *mandate.OpenLane) bool {
+	links, _, _ := c.trace(order.Lineage)
+	return c.knowsSignersOf(order) || slices.ContainsFunc(links, func(l link) bool { return l.isNewNaming && isSame(l.signer, c.Guardian) })
+}
+
+// fewestSigners is the threshold of the smallest committee of witnesses.
+const fewestSigners = 3
+
+// knowsSignersOf reports whether enough of the copy's operators have signed an opening's end to be its witnesses.
+func (c Copy) knowsSignersOf(order *mandate.OpenLane) bool {
+	known := map[cluster.OperatorID]bool{}
+	for _, signed := range order.Witnesses {
+		if operator, isListed := c.Operators[signed.Witness]; isListed && Vote(signed).Holds(manifest.Committee{operator.Member()}, End, 0, order.End) {
+			known[signed.Witness] = true
+		}
+	}
+	return len(known) >= fewestSigners
 }

@@ -35,6 +35,9 @@ var (
 // openFreshImage is drawn too, and counted. Before the opening, an image that is at most two epochs old looks like a power cut.
 const openFreshImage = "OPEN: two committees before the opening, after the restore of a fresh image"
 
+// firstWithOtherWitnesses is the first seed that may change the witnesses. The earlier ones keep their histories.
+const firstWithOtherWitnesses = 20_001
+
 // TestDrawnUpgrades runs whole operators from v0.2.0's folders, through moves, outages of machines and of each kind of
 // node, restores, forks, takeovers, true vouches and the migration. No two committees may publish a vote of one key in one
 // epoch, and no halted key may vote. `make upgrade-histories` runs many, and counts their cases.
@@ -69,6 +72,7 @@ func TestAHaltThatTheMembersCannotReadStopsTheirKey(t *testing.T) {
 type history struct {
 	*fleet
 	*rand.Rand
+	seed  uint64
 	story []string
 	cases map[string]bool
 
@@ -81,7 +85,7 @@ type history struct {
 
 func runUpgrade(t *testing.T, seed uint64, play func(*history)) {
 	ctx, cancel := context.WithCancel(t.Context())
-	h := &history{fleet: newFleet(ctx, t), Rand: rand.New(rand.NewPCG(seed, 0)), cases: map[string]bool{}}
+	h := &history{fleet: newFleet(ctx, t), Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed, cases: map[string]bool{}}
 	defer func() {
 		h.stop(everybody...)
 		h.setNodes(everybody, false, 0, 1)
@@ -144,9 +148,13 @@ func (h *history) upgrade() {
 	if !knowsSecond {
 		log.admitSecondCommittee()
 	}
+	unmoved := log
 	if h.IntN(4) > 0 {
 		h.tell("a key moves on v0.2.0")
 		log.moveImportedKey()
+	}
+	if h.seed >= firstWithOtherWitnesses && h.IntN(2) == 0 {
+		h.changeWitnesses(log, unmoved)
 	}
 	h.setNodes(everybody, true, 0, 1)
 	for _, i := range h.Perm(len(everybody)) {
@@ -155,6 +163,22 @@ func (h *history) upgrade() {
 		}
 	}
 	time.Sleep(pick(h, epoch, 4*epoch, 4*epoch))
+}
+
+// changeWitnesses comes after the first images. The former witnesses miss a takeover, which may drop the move.
+func (h *history) changeWitnesses(log, unmoved oldBranch) {
+	if h.IntN(3) > 0 {
+		names := pick(h, committees[1], committees[1], everybody[2:6], everybody[1:5])
+		h.tell("the witnesses change", names)
+		log.order(poollog.Order{Witnesses: h.idsOf(names...)})
+		log.saveAt(everybody...)
+		return
+	}
+	kept := pick(h, log, log, unmoved)
+	h.tell("the witnesses miss a takeover", "dropped entries:", len(log.entries)-len(kept.entries))
+	h.branches++
+	kept.takeOver(h.branches, committees[1])
+	kept.saveAt(committees[1]...)
 }
 
 func (h *history) act() {
@@ -224,10 +248,7 @@ func (h *history) branch() {
 	log := h.beforeMove
 	if h.branches++; h.IntN(2) == 0 {
 		h.tell("a takeover drops entries")
-		log.order(poollog.Order{Takeover: &poollog.Takeover{
-			Number: poollog.Moment(h.branches), KeptHeight: log.state.Height, Kept: log.state.Entry,
-			HotKey: log.state.HotKey.Key, Witnesses: log.state.Witnesses.IDs(),
-		}})
+		log.takeOver(h.branches, committees[0])
 	} else {
 		h.tell("the old log forks")
 		for range 1 + h.IntN(6) {

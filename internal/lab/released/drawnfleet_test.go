@@ -247,6 +247,13 @@ func (b *oldBranch) order(order poollog.Order) {
 	b.decide(poollog.Change{Mandate: oldlog.Mandate(b.state, order, b.fleet.guardian)})
 }
 
+func (b *oldBranch) takeOver(number int, witnesses []string) {
+	b.order(poollog.Order{Takeover: &poollog.Takeover{
+		Number: poollog.Moment(number), KeptHeight: b.state.Height, Kept: b.state.Entry,
+		HotKey: b.state.HotKey.Key, Witnesses: b.fleet.idsOf(witnesses...),
+	}})
+}
+
 func (b *oldBranch) saveAt(names ...string) {
 	for _, name := range names {
 		path := b.fleet.Path(name, operator.PoolsDir, fmt.Sprintf("%x.log", b.state.Pool[:]))

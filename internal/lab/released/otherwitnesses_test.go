@@ -5,13 +5,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
-	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
 // migratePastLaterWitnesses has the first witnesses, back from old disks, end the log before the second committee has
-// taken their place and a key. That committee gets no announcement, and cannot fold the opening.
-func migratePastLaterWitnesses(t *testing.T, haveNodes bool) {
+// taken their place and a key. That committee cannot fold the opening.
+func migratePastLaterWitnesses(t *testing.T, haveNodes bool, alsoLost ...func(*oldBranch)) {
 	synctest.Test(t, func(t *testing.T) {
 		runUpgrade(t, 0, func(h *history) {
 			log := h.oldLog()
@@ -19,6 +20,9 @@ func migratePastLaterWitnesses(t *testing.T, haveNodes bool) {
 			log.admitSecondCommittee()
 			log.order(poollog.Order{Witnesses: h.idsOf(committees[1]...)})
 			log.moveImportedKey()
+			for _, decide := range alsoLost {
+				decide(&log)
+			}
 			h.setNodes(everybody, true, 0, 1)
 			h.start(everybody...)
 			time.Sleep(4 * epoch)
@@ -42,6 +46,14 @@ func TestLaterWitnessesStopAtAnOpeningThatTheyCannotFold(t *testing.T) {
 
 func TestLaterWitnessesWithNoExecutionNodeStopAtAnOpening(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S544", "two committees")
 	migratePastLaterWitnesses(t, false)
+}
+
+func TestLaterWitnessesStopAtTheOpeningOfAGuardianThatTheyHaveSeenReplaced(t *testing.T) {
+	t.Parallel()
+	migratePastLaterWitnesses(t, true, func(log *oldBranch) {
+		log.order(poollog.Order{Guardian: &manifest.Guardian{Threshold: 1, Keys: []manifest.Key{manifest.KeyOf(testpool.GuardianKey)}}})
+		log.decide(poollog.Change{Confirm: new(log.state.LastMandate)})
+		log.saveAt(everybody...)
+	})
 }

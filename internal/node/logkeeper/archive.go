@@ -43,7 +43,6 @@ type finalMark struct {
 type archive struct {
 	records, mark, snapshot      frameFile
 	oldLog, oldNotes, oldDropped frameFile
-	openings                     frameFile
 
 	self     manifest.Key
 	identity ed25519.PrivateKey // nil if the files are only read
@@ -73,7 +72,7 @@ func newArchive(folder string, pool manifest.Digest, self manifest.Key, identity
 	a := &archive{
 		self: self, identity: identity,
 		records: file("records"), mark: file("final"), snapshot: file("state"),
-		oldLog: file("log"), oldNotes: file("notes"), oldDropped: file("dropped"), openings: file("openings"),
+		oldLog: file("log"), oldNotes: file("notes"), oldDropped: file("dropped"),
 		offsets: map[duty.Root]int64{}, loose: map[duty.Root][]byte{}, proved: map[anchor.Word]bool{},
 	}
 	a.usePages(&pageFile{path: string(file("pages"))})

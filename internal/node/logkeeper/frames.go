@@ -20,8 +20,7 @@ import (
 // but an old log only from those who have kept it.
 // `ID.records` has a `stored record` for each final record, `ID.final` one `final reading`, and `ID.state` the signature on
 // an `own fold` with one `pool state` after it. `ID.pages` has no frames: 16 random bytes, and then packed pages. `ID.log`
-// has an old log, with one `decided entry` for each height from 1. `ID.openings` has a `lane mandate` for each opening
-// that the pool has announced to a witness. In all these files each record follows its length (4),
+// has an old log, with one `decided entry` for each height from 1. In all these files each record follows its length (4),
 // and is followed by a CRC-32C (4) of the length and the record. A reader keeps the records before the first damaged one.
 
 // In each of a pool's files, an item lies between its length and a checksum. That is a frame.

@@ -46,7 +46,8 @@ func (p *pool) followOldLog(ctx context.Context, r *readings) (reload bool) {
 	}
 	epoch := r.first.EpochAt(p.keeper.Now())
 	isShort := r.lacksOldLog()
-	if !isShort && r.hearing.done && r.hearing.epoch == epoch || time.Now().Before(p.oldLogDueAt) {
+	isRenewed := p.lease.until >= epoch+leaseEpochs // or else the witnesses may have read more since we asked
+	if !isShort && isRenewed && r.hearing.done && r.hearing.epoch == epoch || time.Now().Before(p.oldLogDueAt) {
 		return false
 	}
 	ours := sync.OnceValue(func() []poollog.Decided {
@@ -121,7 +122,7 @@ func (p *pool) hear(
 			agreed++
 		}
 		heard.words.add(a.Ending, r.old.head.Entry, hasUnloggedShares)
-		needsMore := r.problem != nil && heard.words.assents < r.old.witnesses.Threshold() && heard.words.objections <= r.old.witnesses.F()
+		needsMore := r.problem != nil && max(len(heard.words.assents), heard.words.objections) <= r.old.witnesses.F()
 		if heard.done = agreed >= r.old.witnesses.Threshold(); heard.done && !isShort && !needsMore {
 			time.AfterFunc(stragglerTime, cancel)
 		}

@@ -156,6 +156,7 @@ func (c call) ending(keyapi.None) (poollog.Ending, error) {
 func (p *pool) endingFor(r *readings, caller manifest.Key) poollog.Ending {
 	ending := poollog.Ending{Head: r.old.head, Lock: r.old.lock, Lost: p.keeper.HasHadMore(p.id, r.old.head)}
 	ending.Openings, ending.Halts = p.openingsFor(r, caller)
+	ending.Vetted = r.vettedEpoch(r.first.EpochAt(p.keeper.Now()))
 	return ending
 }
 

@@ -23,11 +23,11 @@ func (c call) standingFor() *poollog.Standing {
 	return nil
 }
 
-// isUnmigrated reports whether a recent head shows no opening, and the pool has announced none.
+// isUnmigrated reports whether a recent head shows no opening.
 func (p *pool) isUnmigrated(r *readings) bool {
 	epoch, read := r.laneEpoch()
 	isRecent := read && epoch+leaseEpochs > r.first.EpochAt(p.keeper.Now())
-	return isRecent && !r.head.state.Opened && !r.head.state.Unexplained() && len(p.announced.all()) == 0
+	return isRecent && !r.head.state.Opened && !r.head.state.Unexplained()
 }
 
 func (p *pool) hasWholeOldLog(r *readings) bool {

@@ -238,18 +238,6 @@ func (c *command) checkDraftedOpening(mandates []mandate.Mandate) error {
 	return nil
 }
 
-// announceOpening comes before an opening is sent, or is given to another wallet.
-func (c *command) announceOpening(mandates []mandate.Mandate) error {
-	for _, m := range mandates {
-		if old := c.Unmigrated(); m.OpenLane != nil && old != nil {
-			if err := old.Announce(c.ctx, m); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // Halt is a key that the migration has halted.
 type Halt struct {
 	Key tbls.PublicKey
