@@ -17,6 +17,9 @@ type Header struct {
 	Root     duty.Root
 	Parent   duty.Root
 	Proposer duty.ValidatorIndex
+
+	isRechecked bool // by [History.Recheck]
+	standsIn    bool // the chain's state gives its slot to one of our validators, who has not proposed it
 }
 
 // readHeader returns the header of a block, which is named by headID, its slot or its root.

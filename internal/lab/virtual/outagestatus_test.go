@@ -11,7 +11,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -42,7 +41,6 @@ func TestALongOutageIsBlamedOnTheDeadAlone(t *testing.T) {
 
 func TestTheOpenChainShowsAMissedBlockAsMissed(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "W822", `no block counts as missed`)
 	scenario := fmt.Sprintf("{validators: 4, slots_per_epoch: 4, slots: 28, proposal_share: 0.5, own_blocks: %v}", devnet.OpenChain{}.Plan().OwnBlocks)
 	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
 		n.RunTo(3.9)
@@ -50,6 +48,30 @@ func TestTheOpenChainShowsAMissedBlockAsMissed(t *testing.T) {
 		n.RunTo(27)
 		if blocks := n.Operator(1).Status().OnChain.Proposals; blocks.Missed == 0 {
 			n.T.Errorf("no block counts as missed: %+v", blocks)
+		}
+	})
+}
+
+// The slow builder lets the page see a slot's block before ours has landed.
+func TestOnAChainThatFillsEverySlotEachBlockIsJudgedAsTheChainHasBookedIt(t *testing.T) {
+	t.Parallel()
+	const scenario = "{validators: 4, slots_per_epoch: 4, slots: 36, proposal_share: 1, block_kb: 4, block_ms: [0, 0], build_ms: 500}"
+	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(0.02)
+		get, stop := servePage(n)
+		defer stop()
+		n.RunTo(9.9)
+		killAll(n, 3, 4)
+		n.RunTo(17.9)
+		startAll(n, 3, 4)
+		n.RunTo(35)
+		checkBlocksOfPage(n, get)
+		missed := 0
+		for _, v := range must(n.Lab.Books(n.T.Context(), epochAt(n, 0), epochAt(n, 24))).Validators {
+			missed += v.Proposals.Owed - v.Proposals.Landed
+		}
+		if blocks := n.Operator(1).Status().OnChain.Proposals; missed < 8 || blocks.Missed != missed || blocks.Unjudged > 0 {
+			n.T.Errorf("an operator counts %+v, and the chain %d as missed", blocks, missed)
 		}
 	})
 }

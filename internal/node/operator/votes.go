@@ -35,6 +35,7 @@ func (o *operator) judgeByChain(ctx context.Context, chain *duty.Chain) {
 			o.driver.Trouble(err)
 			continue
 		}
+		history.Recheck(ctx, blocks, outcomes.PendingProposals())
 		for _, d := range outcomes.JudgeByChain(blocks) {
 			text := fmt.Sprintf("slot %d: the chain has no block from our validator %d", d.Slot, d.Validator)
 			fix := fmt.Sprintf("`splitkey status --slot %d` shows how far the proposal got here.", d.Slot)

@@ -29,7 +29,7 @@ type Votes struct {
 // Proposals counts the proposals that our validators owed, whether or not we did our part.
 type Proposals struct {
 	Included int `json:"included"`
-	Missed   int `json:"missed"`   // the chain has no block in their slot
+	Missed   int `json:"missed"`   // the chain has no block of theirs in their slot
 	Unjudged int `json:"unjudged"` // as for votes, or a reorg gave the slot to another proposer
 }
 
@@ -86,6 +86,16 @@ func (t *Tracker) WantsChain(now duty.Slot) (first duty.Slot, wanted bool) {
 	return first, first < now
 }
 
+// PendingProposals returns those that wait for the chain's verdict.
+func (t *Tracker) PendingProposals() (owed []duty.Duty) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.pending.proposals {
+		owed = append(owed, p.duty())
+	}
+	return owed
+}
+
 // JudgeByChain judges what is pending and has settled, by a chain as beacon.History gives it.
 // It returns the proposals that it found missed.
 func (t *Tracker) JudgeByChain(blocks []beacon.Header) (missed []duty.Duty) {
@@ -120,13 +130,13 @@ func (t *Tracker) JudgeByChain(blocks []beacon.Header) (missed []duty.Duty) {
 			waiting = append(waiting, p)
 			continue
 		}
-		switch block := lastUpTo(p.Slot); {
-		case block.Slot != p.Slot:
+		switch beacon.FateOf(p.duty(), blocks) {
+		case beacon.Missed:
 			t.totals.judgeProposal(p, FateMissed)
-			missed = append(missed, duty.Duty{Kind: duty.KindProposal, Slot: p.Slot, Validator: p.Validator})
-		case block.Proposer == p.Validator:
+			missed = append(missed, p.duty())
+		case beacon.Proposed:
 			t.totals.judgeProposal(p, FateIncluded)
-		default:
+		case beacon.Reassigned:
 			t.totals.judgeProposal(p, FateUnjudged)
 		}
 	}

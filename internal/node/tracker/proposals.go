@@ -54,6 +54,10 @@ type Proposal struct {
 	Payload
 }
 
+func (p *Proposal) duty() duty.Duty {
+	return duty.Duty{Kind: duty.KindProposal, Slot: p.Slot, Validator: p.Validator}
+}
+
 // SourceTotal counts the included blocks of one source.
 type SourceTotal struct {
 	Blocks int    `json:"blocks"`

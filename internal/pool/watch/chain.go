@@ -66,10 +66,10 @@ func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Durat
 	slot, begun := chain.SlotAt(time.Now())
 	first := max(chain.EpochOf(slot), 2) - 2
 	blocks := []beacon.Header{{}}
+	if c.headers == nil {
+		c.headers = c.node.History()
+	}
 	if begun {
-		if c.headers == nil {
-			c.headers = c.node.History()
-		}
 		blocks, err = c.headers.Since(ctx, max(1, chain.FirstSlot(first)))
 		if err != nil {
 			return err
@@ -200,16 +200,18 @@ func (c *chainReader) countBlocks(ctx context.Context, chain *duty.Chain, first 
 		if err != nil {
 			continue
 		}
+		rechecking, cancel := withReplayLimit(ctx, chain)
+		c.headers.Recheck(rechecking, blocks, owed)
+		cancel()
 		count := new(Blocks)
 		for _, d := range owed {
-			at := slices.IndexFunc(blocks, func(b beacon.Header) bool { return b.Slot == d.Slot })
-			switch {
+			switch fate := beacon.FateOf(d, blocks); {
 			case d.Slot == 0 || d.Slot > head:
-			case at < 0:
+			case fate == beacon.Missed:
 				count.Missed = append(count.Missed, MissedBlock{Slot: d.Slot, Validator: d.Validator})
-			case blocks[at].Proposer == d.Validator:
+			case fate == beacon.Proposed:
 				count.Proposed++
-			default:
+			case d.Slot < head:
 				count.Unjudged++
 			}
 		}
@@ -245,12 +247,16 @@ func (c *chainReader) proposalsIn(ctx context.Context, chain *duty.Chain, epoch 
 		return owed, nil
 	}
 	ours := index()
-	// A node may have to replay a past epoch's state. That must not hold up the next reading for long.
-	ctx, cancel := context.WithTimeout(ctx, max(chain.SlotLength/4, time.Second))
+	ctx, cancel := withReplayLimit(ctx, chain)
 	defer cancel()
 	owed, err := c.node.Proposals(ctx, chain, epoch, ours.sorted, ours.lookUp)
 	if err == nil {
 		c.proposals[epoch] = owed
 	}
 	return owed, err
+}
+
+// withReplayLimit is for a question for which a node may have to replay a state. That must not hold up the next reading.
+func withReplayLimit(ctx context.Context, chain *duty.Chain) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, max(chain.SlotLength/4, time.Second))
 }
