@@ -7,6 +7,8 @@
 | `TestPoolReportEqualsTheChainsBooksThoughTheServiceIsKilled`, real processes | `pool report --json` in all three groupings, across Gloas, with a replacement, a reorg, 14 kills and a stop of `pool serve`: 2,217,088,571 gwei in each |
 | `TestReportsEqualTheChainsBooksThroughAReplacementAReorgAndRestarts`, virtual time | the same groupings under Fulu and under Gloas, with nodes that drop finalised states |
 | `TestEachEpochsIncomeIsTheChainsThoughNodesPrune` | each epoch and proposal, from Fulu to Izar, with withheld and equal bids |
+| `TestOneWrongFieldOfTheFirstNodeChangesNoBooks` | one epoch under Fulu, under Gloas and in an outage, with each field of the first node wrong in six ways, beside a sound node that prunes. No case may leave a gap |
+| `TestAWrongFieldOfABidChangesNoBooksWhateverBecameOfItsPayload` | seven epochs of paid, withheld and self-built payloads |
 | `TestIncomeHasALeaksAndASlashingsPenalties` | a leak, and both penalties of a slashing |
 
 The second test catches the mutants `draft-outlives-a-reorg`, `drafts-are-not-saved` and `withheld-bids-pay-nothing`.

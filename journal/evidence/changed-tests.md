@@ -1640,6 +1640,7 @@ The same reader went through what had been weakened, or not read again, from `94
 | `TestANodeThatWantsARecipientServesOnlyIfItsStateHasTheParent` | Now `…OnlyIfItConfirmsItsAnswer`. It falsifies the new check's result in the same two ways, and a third | none yet |
 | `TestNumberCodeReturnsTheNumberOfTheBlockAskedFor`, `TestOnlyALaterStateHasABlocksHash` | Gone with their checks. `TestAConfirmationSucceedsOnlyForItsBlockAndItsAnswer` runs the new one on geth | none yet |
 | `TestAnEndlessWalkKeepsNoSpareOut`, `TestAFallbackServesBesideANodeThatMakesUpParents` | Their liars now confirm their answers. Since S962 they had failed the check, and so never reached the walk | none yet |
+| `TestOneWrongFieldOfTheFirstNodeChangesNoBooks` | Stricter: it excuses no gap, always runs the kinds that it had excused, and has a third chain with an outage ([P1460](../bugs/P1460.md)) | none yet |
 | Mutants `old-state-is-believed`, `unchecked-state-is-believed` | The same bugs in the new code, against the same tests | none yet |
 
 ## With the fix of W1500

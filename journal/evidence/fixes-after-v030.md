@@ -21,7 +21,7 @@
 - In such a pool, a member with no execution node stops unless it reaches f + 1 upgraded witnesses that have one: [S544](../bugs/S544.md).
 - A member that has not passed its start check signs no sync message or registration either: [W511](../bugs/W511.md).
 - Members that miss an import's check may need a node with old states, or a second import: [S961](../bugs/S961.md).
-- Nodes that differ leave a gap in the books: [W1120](../bugs/W1120.md).
+- Nodes that differ load more states, and leave a gap in the books if those settle nothing: [W1120](../bugs/W1120.md), [P1460](../bugs/P1460.md).
 - A start after a hung worker counts as a reboot.
 - One unreadable log holds up its operators' imports for other pools.
 - An operator asks for its node's sync status again before it signs.

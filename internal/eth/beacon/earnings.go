@@ -38,6 +38,7 @@ type Account struct {
 		Activation duty.Epoch `json:"activation_epoch,string"`
 		Exit       duty.Epoch `json:"exit_epoch,string"`
 
+		Eligibility   duty.Epoch `json:"activation_eligibility_epoch,string"`
 		EffectiveGwei uint64     `json:"effective_balance,string"`
 		Withdrawable  duty.Epoch `json:"withdrawable_epoch,string"`
 	} `json:"validator"`

@@ -99,6 +99,9 @@ func validatorsRequest(state string) request {
 	return request{path: "/eth/v1/beacon/states/" + state + "/validators"}
 }
 
+// ErrOtherValidator is a node's wrong answer to a look-up by keys.
+var ErrOtherValidator = errors.New("the answer has a validator that was not asked for")
+
 // lookUpAt asks one node for those of some keys that one of its states has, and that pass a filter.
 func (c *Client) lookUpAt(
 	ctx context.Context, n *node, state string, keys []tbls.PublicKey, filter object,
@@ -127,7 +130,7 @@ func (c *Client) lookUpAt(
 	for i := range entries {
 		key, asked := names[strings.ToLower(entries[i].Validator.Pubkey)]
 		if !asked {
-			return nil, n.failed(r, errors.New("the answer has a validator that was not asked for"))
+			return nil, n.failed(r, ErrOtherValidator)
 		}
 		found[key] = ValidatorState{entries[i].Index, entries[i].Status, entries[i].Validator.Credentials(), entries[i].Validator.Activation}
 	}

@@ -111,6 +111,28 @@ func (p Past) Accounts(ctx context.Context, slot duty.Slot, indices []duty.Valid
 	return all, nil
 }
 
+// Balances returns some validators' gwei in the state of a slot, in their order. There must be an index.
+func (p Past) Balances(ctx context.Context, slot duty.Slot, indices []duty.ValidatorIndex) ([]int64, error) {
+	type balance struct {
+		Index duty.ValidatorIndex `json:"index,string"`
+		Gwei  *int64              `json:"balance,string"`
+	}
+	r := request{path: fmt.Sprintf("/eth/v1/beacon/states/%d/validator_balances", slot), body: encode(numbers(indices))}
+	listed, err := recall[[]balance](ctx, p, r)
+	if err != nil {
+		return nil, err
+	}
+	balances := make([]int64, len(indices))
+	for i, index := range indices {
+		at := slices.IndexFunc(listed, func(b balance) bool { return b.Index == index && b.Gwei != nil })
+		if at < 0 {
+			return nil, p.node.failed(r, fmt.Errorf("the balances lack validator %d", index))
+		}
+		balances[i] = *listed[at].Gwei
+	}
+	return balances, nil
+}
+
 // Validators looks keys up in the state of a slot, and leaves out those that it lacks.
 func (p Past) Validators(ctx context.Context, slot duty.Slot, keys []tbls.PublicKey) (map[tbls.PublicKey]ValidatorState, error) {
 	if err := p.client.admit(ctx, p.node); err != nil {

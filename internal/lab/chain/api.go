@@ -43,6 +43,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"GET /eth/v1/beacon/states/{state}/fork":                 s.stateFork,
 		"GET /eth/v1/beacon/states/{state}/validators":           s.validators,
 		"POST /eth/v1/beacon/states/{state}/validators":          s.validators,
+		"POST /eth/v1/beacon/states/{state}/validator_balances":  s.validatorBalances,
 		"GET /eth/v1/beacon/states/{state}/validators/{id}":      s.validator,
 		"POST /eth/v1/validator/liveness/{epoch}":                s.liveness,
 		"POST /eth/v1/beacon/rewards/attestations/{epoch}":       s.attestationRewards,

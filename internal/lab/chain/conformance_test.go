@@ -91,6 +91,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(200, nil, "GET /eth/v1/beacon/states/head/sync_committees?epoch=1000")
 	try(200, nil, "GET /eth/v1/beacon/states/head/pending_deposits")
 	try(200, []string{}, "POST /eth/v1/beacon/rewards/sync_committee/1999")
+	try(200, []string{"0"}, "POST /eth/v1/beacon/states/1999/validator_balances")
 
 	proposal := b.world.Owed(data.Slot)[0]
 	reveal := b.query(proposal).RandaoReveal

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -156,4 +157,41 @@ func (s *server) proposerLookahead(c *call) error {
 	}
 	c.Header().Set(versionHeader, s.forkName(slot))
 	return sendJSON(c, object{"version": s.forkName(slot), "execution_optimistic": c.view.optimistic(), "finalized": false, "data": proposers})
+}
+
+// validatorBalances adds to each stake all that the chain has paid by a slot. No other route does, since that takes a
+// walk through every epoch.
+func (s *server) validatorBalances(c *call) error {
+	var asked []string
+	slot, named := c.stateSlot()
+	if err := json.Unmarshal(c.body, &asked); err != nil || !named {
+		return badRequest(errors.New("name a state by its slot, and list some validators"))
+	}
+	w, epoch := s.world, s.world.epochOf(slot)
+	books := Books{Validators: make([]ValidatorBook, s.registry.size())}
+	s.awaitJudged(slot)
+	for of := w.first; of <= slot; of++ {
+		s.bookSlot(&books, of)
+	}
+	balances := []object{}
+	for _, id := range asked {
+		v, known, err := s.registry.findIn(epoch >= w.IzarEpoch(), id)
+		if err != nil {
+			return badRequest(err)
+		} else if !known || int(v) >= len(books.Validators) {
+			continue
+		}
+		gwei := int64(s.balance(v, epoch)) + books.Validators[v].Gwei()
+		for of := firstEpoch; of <= epoch; of++ {
+			within, atEnd := s.slashingFines(v, of)
+			if gwei -= within; of < epoch {
+				gwei -= atEnd
+			}
+			if of+2 <= epoch {
+				gwei += s.votePayer(of)(v).sum()
+			}
+		}
+		balances = append(balances, object{"index": fmt.Sprint(v), "balance": fmt.Sprint(max(gwei, 0))})
+	}
+	return c.sendState(balances)
 }

@@ -18,27 +18,35 @@ import (
 	"testing"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/lab/devnet"
 	"github.com/splitkey/splitkey/internal/lab/reconcile"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
-	"github.com/splitkey/splitkey/internal/pool/income"
 )
 
 var wrongBooksStep = flag.Int("wrong-books-step", 16, "of the accounts' cases of wrong fields, run one in `N`")
 
-// possibleLies are the fields whose wrong values can be possible, and fit all else that the node says.
-// docs/accounts.md lists them. Beside one other node they make a gap, which a report from that node then fills.
-var possibleLies = regexp.MustCompile(`/headers/N .*parent_root another|/sync_committees .*validators|/rewards/sync_committee/N |` +
-	`/rewards/attestations/N body(\.data)? another|/head/validators .*\.validator(\.activation_epoch|\.pubkey)? |` +
-	`/v2/beacon/blocks/N .*message\.body|eth_getBlockReceipts .*\.to `)
+// possibleLies are the fields whose wrong values can be possible, so that the two nodes dispute them. They always run.
+var possibleLies = regexp.MustCompile(`/headers/N.*parent_root.*another|/sync_committees.*validators\[\].*(another|far-too-high)|` +
+	`/rewards/sync_committee/N.*reward.*far-too-high|/rewards/attestations/N body\.data\W*another|` +
+	`/head/validators.*(activation_epoch\W*too-high|pubkey\W*another)|execution_payment\W*too-low`)
 
 // wrongBooks are the accounts of a pool whose first node gives one field wrong in one way.
 type wrongBooks struct {
 	field
 	how wrongness
 	dir string
+}
+
+func (c *wrongBooks) lie(valid []any) rewrite {
+	return func(f field, truth any) any {
+		if f == c.field {
+			if wrong := c.how.spoil(f, truth, valid); wrong != nil {
+				return wrong
+			}
+		}
+		return truth
+	}
 }
 
 // rewritingCalls is rewriting, with each method of the execution node as a route of its own.
@@ -53,13 +61,16 @@ func rewritingCalls(change rewrite) virtual.Middleware {
 
 func TestOneWrongFieldOfTheFirstNodeChangesNoBooks(t *testing.T) {
 	t.Parallel()
-	const scenario = `validators: 3, slots: 52, slots_per_epoch: 4, own_blocks: true, proposal_share: 0.75, builder_share: 0.5, sync_committee: 2`
-	for name, fork := range map[string]string{
-		"fulu": "", "gloas": ", gloas_epoch: 0, withheld_share: 0.4, unenforced_share: 0.3, listed_builders: 2",
+	const scenario = `validators: 3, slots: 52, slots_per_epoch: 4, builder_share: 0.5, sync_committee: 2, `
+	const ownBlocks = "own_blocks: true, proposal_share: 0.75"
+	for name, rest := range map[string]string{
+		"fulu":   ownBlocks,
+		"gloas":  ownBlocks + ", gloas_epoch: 0, withheld_share: 0.4, unenforced_share: 0.3, listed_builders: 2",
+		"outage": "proposal_share: 0.75, empty_share: 0.3, events: [{at: 23.9, for: 2, do: kill, who: {ids: [3, 4]}}]",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			virtual.Run(t, virtual.Options{Scenario: "{" + scenario + fork + "}"}, keepWrongBooks)
+			virtual.Run(t, virtual.Options{Scenario: "{" + scenario + rest + "}"}, keepWrongBooks)
 		})
 	}
 }
@@ -86,22 +97,12 @@ func keepWrongBooks(n *virtual.Network) {
 		must(0, must(k.Report(ctx, epochQuery(accounts.ByValidator, epochAt(n, 0), epochAt(n, 4)))).Err())
 	})
 	cases := wrongBooksOf(&valid)
-	lieOf := func(c *wrongBooks) rewrite {
-		return func(f field, truth any) any {
-			if f == c.field {
-				if wrong := c.how.spoil(f, truth, valid.values[f]); wrong != nil {
-					return wrong
-				}
-			}
-			return truth
-		}
-	}
 	must(0, n.Lab.Prune(ctx, true))
 	for _, slot := range []float64{28.9, 32.9} {
 		n.RunTo(slot)
 		for _, c := range cases {
 			drafting, stop := context.WithCancel(ctx)
-			keep(filepath.Join(dirs, c.dir), lieOf(c), func(k *accounts.Keeper) {
+			keep(filepath.Join(dirs, c.dir), c.lie(valid.values[c.field]), func(k *accounts.Keeper) {
 				k.Progress = func(string, int, int) { stop() } // the drafts are made, and the older epochs are pruned already
 				_ = k.CatchUp(drafting)
 			})
@@ -114,32 +115,23 @@ func keepWrongBooks(n *virtual.Network) {
 	look = must(p.Look(ctx))
 	for _, c := range cases {
 		name, dir := fmt.Sprint(c.route, " ", c.part, " ", c.how), filepath.Join(dirs, c.dir)
-		check := func(k *accounts.Keeper) error {
+		keep(dir, c.lie(valid.values[c.field]), func(k *accounts.Keeper) {
 			r, err := k.Report(ctx, epochQuery(accounts.ByValidator, epoch, epoch))
-			if err != nil {
-				return err
+			if err == nil {
+				err = cmp.Or(r.Err(), reconcile.Check(r, books))
 			}
-			return cmp.Or(r.Err(), reconcile.Check(r, books))
-		}
-		var err error
-		keep(dir, lieOf(c), func(k *accounts.Keeper) { err = check(k) })
-		if err != nil && strings.Contains(err.Error(), income.ErrDisputed.Error()) && possibleLies.MatchString(name) {
-			sound := must(beacon.NewWith(n.Pool.Seams(), spare.URL))
-			sound.Require(p.Definition().Network, must(p.ChainSpec()))
-			keeper := accounts.Open(dir, p, sound)
-			must(0, keeper.Learn(look))
-			err = check(keeper)
-		}
-		if err != nil {
-			n.T.Errorf("%s: %v", name, err)
-		}
+			if err != nil {
+				n.T.Errorf("%s: %v", name, err)
+			}
+		})
 	}
 }
 
 func wrongBooksOf(valid *validValues) (cases []*wrongBooks) {
 	for f, values := range valid.values {
 		for _, how := range wrongnesses {
-			isDrawn := crc32.ChecksumIEEE(fmt.Append(nil, f, how))%uint32(*wrongBooksStep) == 0
+			name := fmt.Append(nil, f, how)
+			isDrawn := crc32.ChecksumIEEE(name)%uint32(*wrongBooksStep) == 0 || possibleLies.Match(name)
 			if isDrawn && slices.ContainsFunc(values, func(truth any) bool { return how.spoil(f, truth, values) != nil }) {
 				cases = append(cases, &wrongBooks{f, how, fmt.Sprint(len(cases))})
 			}
@@ -147,6 +139,45 @@ func wrongBooksOf(valid *validValues) (cases []*wrongBooks) {
 	}
 	slices.SortFunc(cases, func(a, b *wrongBooks) int { return strings.Compare(fmt.Sprint(*a), fmt.Sprint(*b)) })
 	return cases
+}
+
+// The span has every kind of block, so each field is wrong in a bid that was paid, withheld, unpaid and self-built.
+func TestAWrongFieldOfABidChangesNoBooksWhateverBecameOfItsPayload(t *testing.T) {
+	t.Parallel()
+	const scenario = `{validators: 3, slots: 52, slots_per_epoch: 4, own_blocks: true, proposal_share: 0.5, builder_share: 0.7, block_kb: 4,
+  gloas_epoch: 0, withheld_share: 0.5, unenforced_share: 0.3, listed_builders: 2}`
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		n.Pool.AddSpare()
+		n.RunTo(51)
+		query := epochQuery(accounts.ByValidator, epochAt(n, 4), epochAt(n, 28))
+		books := must(n.Lab.Books(n.T.Context(), *query.From, *query.To))
+		kinds := map[string]bool{}
+		for _, p := range books.Proposals {
+			kinds[fmt.Sprint(p.Source, p.NoPayload, p.Wei.Sign())] = true
+		}
+		if len(kinds) < 4 {
+			n.T.Errorf("the span has only %v", kinds)
+		}
+		var valid validValues
+		remove := n.Pool.Node.Use(rewriting(func(f field, truth any) any { valid.note(f, truth); return truth }))
+		reportAccounts(n, n.T.TempDir(), query)
+		remove()
+		isRead := regexp.MustCompile(`payload_bid\.message\.(value|execution_payment|builder_index|fee_recipient|(parent_)?block_hash)$`)
+		for f, values := range valid.values {
+			for _, how := range []wrongness{farTooLow, tooHigh, another} {
+				if !isRead.MatchString(f.part) || how.spoil(f, values[0], values) == nil {
+					continue
+				}
+				remove := n.Pool.Node.Use(virtual.On("/v2/beacon/blocks/", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+					rewriting((&wrongBooks{field: f, how: how}).lie(values))(next).ServeHTTP(w, r)
+				}))
+				if r := reportAccounts(n, n.T.TempDir(), query); cmp.Or(r.Err(), reconcile.Check(r, books)) != nil {
+					n.T.Errorf("%s %s: %v", f.part, how, cmp.Or(r.Err(), reconcile.Check(r, books)))
+				}
+				remove()
+			}
+		}
+	})
 }
 
 func TestAFallbackThatHangsCostsTheBooksNoEpoch(t *testing.T) {

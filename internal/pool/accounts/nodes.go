@@ -28,7 +28,7 @@ type Chain interface {
 	Forget(duty.Epoch)
 	// Listings leaves out the keys that the chain does not know. Since Izar, it then returns the others with ErrUnnamed.
 	// izarKeys has further names under which the chain may know them.
-	// A key whose activation the nodes dispute is listed as not activated, with [income.ErrDisputed].
+	// A key whose index the nodes dispute is listed as not activated, with [income.ErrDisputed].
 	Listings(ctx context.Context, keys []tbls.PublicKey, izarKeys map[tbls.PublicKey]xmss.PublicKey) (map[tbls.PublicKey]Listing, error)
 }
 
@@ -107,23 +107,20 @@ func (n *nodes) Listings(
 		return nil, err
 	}
 	var failures []error
-	var dispute error
-	all := map[tbls.PublicKey]Listing{}
-	isDisputed := map[tbls.PublicKey]bool{}
-	for _, past := range pasts {
-		listings, err := n.listingsOf(ctx, past, keys)
-		if err != nil {
+	lists := make([]map[tbls.PublicKey]Listing, len(pasts))
+	for i, past := range pasts {
+		if lists[i], err = n.listingsOf(ctx, past, keys); err != nil {
 			failures = append(failures, err)
 		}
-		for key, its := range listings {
-			switch others, isListed := all[key]; {
-			case !isListed || others.Activation == notActivated && !isDisputed[key]:
-				all[key] = its
-			case its != others && its.Activation != notActivated && !isDisputed[key]:
-				dispute = income.Disputed(fmt.Sprintf("%s lists %v as %+v, and another as %+v", past.Name(), key, its, others))
-				all[key], isDisputed[key] = Listing{others.Index, notActivated}, true
+	}
+	all, disputed, dispute := merge(pasts, lists)
+	if dispute != nil {
+		for i, past := range pasts {
+			if mixesUpKeys(ctx, past, disputed, lists[i]) {
+				lists[i], failures = nil, append(failures, fmt.Errorf("beacon node %s mixes up the validators' keys", past.Name()))
 			}
 		}
+		all, _, dispute = merge(pasts, lists)
 	}
 	if len(failures) == len(pasts) {
 		return nil, errors.Join(failures...)
@@ -132,6 +129,40 @@ func (n *nodes) Listings(
 		return all, ErrUnnamed
 	}
 	return all, dispute
+}
+
+// merge joins the nodes' listings, and returns the keys whose indices they dispute. Of two activations it takes the
+// earlier: that only says from when to ask, and each epoch's own reading shows whether the validator was active in it.
+func merge(
+	pasts []beacon.Past, lists []map[tbls.PublicKey]Listing,
+) (all map[tbls.PublicKey]Listing, disputed map[tbls.PublicKey]bool, dispute error) {
+	all, disputed = map[tbls.PublicKey]Listing{}, map[tbls.PublicKey]bool{}
+	for i, listings := range lists {
+		for key, its := range listings {
+			switch others, isListed := all[key]; {
+			case disputed[key]:
+			case !isListed || others.Activation == notActivated:
+				all[key] = its
+			case its.Index == others.Index:
+				all[key] = Listing{its.Index, min(its.Activation, others.Activation)}
+			case its.Activation != notActivated:
+				dispute = income.Disputed(fmt.Sprintf("%s lists %v as %+v, and another as %+v", pasts[i].Name(), key, its, others))
+				all[key], disputed[key] = Listing{others.Index, notActivated}, true
+			}
+		}
+	}
+	return all, disputed, dispute
+}
+
+// mixesUpKeys reports whether a node, asked for one of some keys alone, gives another validator than it has listed.
+func mixesUpKeys(ctx context.Context, past beacon.Past, keys map[tbls.PublicKey]bool, listed map[tbls.PublicKey]Listing) bool {
+	const mostAsked = 16
+	return slices.ContainsFunc(slices.Collect(maps.Keys(keys))[:min(len(keys), mostAsked)], func(key tbls.PublicKey) bool {
+		found, err := past.Validators(ctx, beacon.AtHead, []tbls.PublicKey{key})
+		now, isFound := found[key]
+		before, wasListed := listed[key]
+		return errors.Is(err, beacon.ErrOtherValidator) || isFound && wasListed && now.Index != before.Index
+	})
 }
 
 // notActivated is FAR_FUTURE_EPOCH.
@@ -159,6 +190,9 @@ func (n *nodes) listingsOf(ctx context.Context, past beacon.Past, keys []tbls.Pu
 	listings := make(map[tbls.PublicKey]Listing, len(found))
 	for _, account := range accounts {
 		key, entry := keyOf[account.Index], &account.Validator
+		if !entry.PublicKey.UnderIzar() && entry.Activation < entry.Eligibility {
+			return nil, fmt.Errorf("beacon node %s has validator %d as active before it was eligible", past.Name(), account.Index)
+		}
 		if entry.Activation > chain.EpochOf(present) { // until it has come, sound nodes may differ
 			entry.Activation = notActivated
 		}

@@ -29,9 +29,10 @@ func checkAttestation(r beacon.Reward) error {
 }
 
 // canHaveEarned reports whether a node's rewards fit its state, and the ideal rewards that it gave with them.
-// Only a vote that was due is paid. Each part earns the ideal reward of some effective balance in full, or nothing.
+// Only a vote that was due is paid, or fined unless its validator is slashed.
+// Each part earns the ideal reward of some effective balance in full, or nothing.
 // And one effective balance has one reward and one penalty for each part, unless it has changed in the next epoch.
-func (e *Epoch) canHaveEarned(rewards, ideals []beacon.Reward) bool {
+func (d *draft) canHaveEarned(rewards, ideals []beacon.Reward) bool {
 	type amount struct {
 		part int
 		gwei int64
@@ -49,14 +50,15 @@ func (e *Epoch) canHaveEarned(rewards, ideals []beacon.Reward) bool {
 		}
 	}
 	for _, reward := range rewards {
-		v := e.find(reward.Index)
+		v := d.Income.find(reward.Index)
 		for part, gwei := range partsOf(reward) {
 			if v == nil || gwei == 0 {
 				continue
 			}
 			its := class{part, gwei < 0, v.EffectiveGwei}
 			usual[its] = cmp.Or(usual[its], gwei)
-			if gwei != usual[its] || gwei > 0 && (v.Attestation == NotDue || len(ideals) > 0 && !isIdeal[amount{part, gwei}]) {
+			isUnowed := v.Attestation == NotDue && (gwei > 0 || !has(d.Slashed, v.Index))
+			if gwei != usual[its] || isUnowed || gwei > 0 && len(ideals) > 0 && !isIdeal[amount{part, gwei}] {
 				return false
 			}
 		}

@@ -44,6 +44,10 @@ func (s *source) readBlocks(ctx context.Context, d *draft) error {
 		if entry.Activation <= epoch && epoch < entry.Exit && !entry.Slashed {
 			income.Validators[i].Attestation = Missed
 		}
+		if entry.Slashed {
+			d.Slashed = append(d.Slashed, accounts[i].Index)
+			d.IsOdd = d.IsOdd || entry.Exit == ^duty.Epoch(0) // a slashing sets the exit
+		}
 	}
 	first := max(s.chain.FirstSlot(epoch), 1) // nobody proposed the block of genesis
 	span, err := s.past.Blocks(ctx, first, end)
@@ -96,7 +100,23 @@ func (s *source) readProposals(ctx context.Context, d *draft, first duty.Slot, b
 		v.BlockGwei += reward
 		income.Proposals = append(income.Proposals, Proposal{Slot: slot, Validator: v.Index, Root: blocks[at].Root, RewardGwei: reward})
 	}
+	if uint64(len(blocks)) < s.chain.SlotsPerEpoch && len(s.Node.Pasts()) > 1 {
+		d.IsOdd = d.IsOdd || s.stateDeniesDuties(ctx, income)
+	}
 	return nil
+}
+
+// stateDeniesDuties reports whether the node's state gives our validators other slots than its list of duties.
+// Nothing else shows who owed an empty slot. Not every client serves that part of a state.
+func (s *source) stateDeniesDuties(ctx context.Context, income *Epoch) bool {
+	byState, _ := s.past.ProposersInState(ctx, income.Epoch)
+	for slot, index := range byState {
+		at := slices.IndexFunc(income.Proposals, func(p Proposal) bool { return p.Slot == slot })
+		if at >= 0 && income.Proposals[at].Validator != index || at < 0 && slot > 0 && income.find(index) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // readMiss books a block that a node's list of duties gives to one of our validators, and that its chain lacks.
@@ -129,7 +149,7 @@ func (s *source) readAttestations(ctx context.Context, d *draft) error {
 	if err != nil {
 		return err
 	}
-	d.IsOdd = d.IsOdd || !income.canHaveEarned(rewards, ideals)
+	d.IsOdd = d.IsOdd || !d.canHaveEarned(rewards, ideals)
 	answered := make(map[duty.ValidatorIndex]bool, len(rewards))
 	unpaid := false
 	for _, reward := range rewards {
@@ -149,6 +169,8 @@ func (s *source) readAttestations(ctx context.Context, d *draft) error {
 			return err
 		}
 		income.Leak = income.Epoch > finalized+leakDelay
+		// A leak pays nothing, and fines each wrong target further.
+		d.IsOdd = d.IsOdd || income.Leak && slices.ContainsFunc(rewards, func(r beacon.Reward) bool { return r.Target != 0 && r.Inactivity == 0 })
 	}
 	// Under Izar only a part of the active validators attests in each epoch. The others get zeros, as a right vote does in a leak.
 	underIzar := s.chain.RulesIn(income.Epoch).HashBased

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -20,8 +21,11 @@ type draft struct {
 
 	Node string // which has given it; empty in a draft of v0.3.0
 	// IsOdd says that the node's answers do not fit each other as most clients' do. Another node's draft then comes first.
-	IsOdd   bool
-	Weights []uint64 // of each slot's bid, when the chain decided whether to pay it; nil if the node does not tell
+	IsOdd bool
+	// IsRefuted says that the node's own balances bear out another node's draft, and not this one. It is never booked.
+	IsRefuted bool
+	Slashed   []duty.ValidatorIndex // in order, as of the epoch's end
+	Weights   []uint64              // of each slot's bid, when the chain decided whether to pay it; nil if the node does not tell
 }
 
 // end returns the first epoch on whose blocks the draft does not depend.
@@ -40,14 +44,22 @@ func (r *Reader) Draft(ctx context.Context, indices []duty.ValidatorIndex) error
 	if r.Drafts == nil || len(indices) == 0 {
 		return nil
 	}
+	var mu sync.Mutex
+	first, end := ^duty.Epoch(0), duty.Epoch(0) // of the epochs that some node has been asked about
 	_, err := askAll(ctx, r, r.Node.Pasts(), func(ctx context.Context, past beacon.Past) (struct{}, error) {
 		s, err := r.open(ctx, past)
-		if err == nil {
-			err = s.draftAll(ctx, inOrder(indices))
+		if err != nil {
+			return struct{}{}, err
 		}
-		return struct{}{}, err
+		mu.Lock()
+		first, end = min(first, s.firstToDraft()), max(end, s.chain.EpochOf(s.head))
+		mu.Unlock()
+		return struct{}{}, s.draftAll(ctx, inOrder(indices))
 	})
-	return err
+	if len(r.Node.Pasts()) == 1 {
+		return err
+	}
+	return cmp.Or(err, r.examineSaved(ctx, first, end))
 }
 
 // progress is how far one node's drafts have come.
@@ -56,15 +68,21 @@ type progress struct {
 	undrafted duty.Epoch // Draft need not look at earlier epochs again
 }
 
+func (s *source) made() *progress {
+	kept, _ := s.progress.LoadOrStore(s.past, new(progress))
+	return kept.(*progress)
+}
+
+func (s *source) firstToDraft() duty.Epoch { return max(s.unsettled(), s.made().undrafted) }
+
 // draftAll begins with the oldest epoch, whose states go first. One epoch's failure must not cost the others their drafts.
 // A node may lack an epoch that is final, or that was over before our first draft: Read will say so. To lack another is a failure.
 func (s *source) draftAll(ctx context.Context, indices []duty.ValidatorIndex) (failure error) {
 	const reorgEpochs = 3 // how far back drafts are looked at again. Read finds a deeper reorg
 	present, isWhole := s.chain.EpochOf(s.head), true
-	kept, _ := s.progress.LoadOrStore(s.past, new(progress))
-	made := kept.(*progress)
+	made := s.made()
 	made.began = cmp.Or(made.began, present)
-	for epoch := max(s.unsettled(), made.undrafted); epoch < present && ctx.Err() == nil; epoch++ {
+	for epoch := s.firstToDraft(); epoch < present && ctx.Err() == nil; epoch++ {
 		wanted := slices.DeleteFunc(slices.Clone(indices), func(v duty.ValidatorIndex) bool { return epoch < s.Lives[v].WantedFrom })
 		if len(wanted) == 0 {
 			continue
@@ -104,7 +122,7 @@ func (s *source) advance(ctx context.Context, epoch duty.Epoch, indices []duty.V
 		d, changed = &draft{Income: Epoch{Epoch: epoch}, Asked: indices, Node: s.past.Name()}, true
 		if err := s.pinned(ctx, d, s.readBlocks); err != nil {
 			// The node may still have the attestations that another's draft lacks.
-			if d, _ = s.soundDraft(ctx, epoch, indices, func(*draft) bool { return true }); d == nil {
+			if d, _ = s.soundDraft(ctx, epoch, indices, func(d *draft) bool { return !d.IsRefuted }); d == nil {
 				return nil, false, err
 			}
 			changed = false

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // This file puts a question to all nodes, and settles it if they differ. A booked epoch never changes, and no check of
@@ -30,6 +32,10 @@ type answer[T any] struct {
 // slowFailure is how long a node may take to fail, and still be asked about each epoch of a backlog.
 const slowFailure = time.Second
 
+func halfAnEpoch(chain *duty.Chain) time.Duration {
+	return chain.SlotLength * time.Duration(chain.SlotsPerEpoch) / 2
+}
+
 // askAll asks some nodes at once, and returns their answers in order. It fails only if there is none.
 // After the first answer the others have half an epoch, since a longer wait would cost the next epoch its draft.
 // Its error tells of pruning only if every node has pruned, since any other may have the answer later.
@@ -40,8 +46,7 @@ func askAll[Node interface {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hurry := sync.OnceFunc(func() {
-		chain := r.Node.Pasts()[0].Chain()
-		timer := time.AfterFunc(chain.SlotLength*time.Duration(chain.SlotsPerEpoch)/2, cancel)
+		timer := time.AfterFunc(halfAnEpoch(r.Node.Pasts()[0].Chain()), cancel)
 		context.AfterFunc(ctx, func() { timer.Stop() })
 	})
 	var quick, slow []Node

@@ -129,7 +129,9 @@ func (v valuer) valuePayload(ctx context.Context, p *Proposal, hash duty.Root) e
 func (v valuer) valueBid(ctx context.Context, p *Proposal, bid *beacon.WinningBid) error {
 	p.Source, p.FeeRecipient = Bid, bid.FeeRecipient
 	if bid.Builder == uint64(duty.SelfBuild) {
-		p.Source = Local
+		if p.Source = Local; bid.Gwei > 0 {
+			return fmt.Errorf("beacon node %s names a value for a bid that no builder has made", v.past.Name())
+		}
 	}
 	next, err := v.firstBidFrom(ctx, p.Slot+1)
 	if err != nil {
@@ -172,10 +174,19 @@ func (v valuer) valueBid(ctx context.Context, p *Proposal, bid *beacon.WinningBi
 	return nil
 }
 
-// executionPayment returns how much of a promised payment a block's transfers show. Nothing enforces that payment.
+// executionPayment returns how much of a promised payment a block's transfers show.
+func (v valuer) executionPayment(ctx context.Context, b payload, to duty.Address, promised *big.Int) (*big.Int, error) {
+	paid, err := v.transferred(ctx, b, to, promised)
+	if err != nil {
+		return nil, err
+	}
+	return slices.MinFunc([]*big.Int{paid, promised}, (*big.Int).Cmp), nil
+}
+
+// transferred returns what a block's transfers have paid towards a promise. Nothing enforces that payment.
 // Anybody may send the fee recipient ether, such as a deposit. So a transfer from another account than the builder's
 // counts only if it ends the block, and is just what was promised.
-func (v valuer) executionPayment(ctx context.Context, b payload, to duty.Address, promised *big.Int) (*big.Int, error) {
+func (v valuer) transferred(ctx context.Context, b payload, to duty.Address, promised *big.Int) (*big.Int, error) {
 	paid := new(big.Int)
 	for position, outcome := range b.outcomes {
 		isBuilders := outcome.From == *b.Coinbase
@@ -190,7 +201,7 @@ func (v valuer) executionPayment(ctx context.Context, b payload, to duty.Address
 			paid.Add(paid, sent.Wei)
 		}
 	}
-	return slices.MinFunc([]*big.Int{paid, promised}, (*big.Int).Cmp), nil
+	return paid, nil
 }
 
 // firstBidFrom returns the bid of the first block in a slot or after it. That block must be final.

@@ -128,7 +128,16 @@ func (r *Reader) read(ctx context.Context, epoch duty.Epoch, indices []duty.Vali
 	if err != nil {
 		return nil, err
 	}
-	consensus, weights, err := settleDrafts(found, indices)
+	var drafts []*draft
+	for _, some := range found {
+		for _, d := range some.value {
+			if !slices.ContainsFunc(drafts, func(taken *draft) bool { return taken.Node == d.Node }) {
+				drafts = append(drafts, d)
+			}
+		}
+	}
+	r.examine(ctx, drafts)
+	consensus, weights, err := settleDrafts(drafts, indices)
 	if err != nil {
 		return nil, err
 	}
@@ -172,22 +181,22 @@ func (s *source) finalDrafts(ctx context.Context, epoch duty.Epoch, indices []du
 }
 
 // settleDrafts returns what the beacon chain has paid some validators, and each node's weights of the bids.
-func settleDrafts(found []answer[[]*draft], indices []duty.ValidatorIndex) (_ *Epoch, weights [][]uint64, _ error) {
-	byOddness, isCounted := map[bool][]answer[*Epoch]{}, map[string]bool{}
-	for _, some := range found {
-		for _, d := range some.value {
-			if isCounted[d.Node] {
-				continue
-			}
-			isCounted[d.Node] = true
-			d.Income.Validators = slices.DeleteFunc(d.Income.Validators, func(v Validator) bool {
-				return !has(indices, v.Index) || v == Validator{Index: v.Index, EffectiveGwei: v.EffectiveGwei}
-			})
-			d.Income.Proposals = slices.DeleteFunc(d.Income.Proposals, func(p Proposal) bool { return !has(indices, p.Validator) })
-			if byOddness[d.IsOdd] = append(byOddness[d.IsOdd], answer[*Epoch]{d.Node, &d.Income}); d.Weights != nil {
-				weights = append(weights, d.Weights)
-			}
+func settleDrafts(drafts []*draft, indices []duty.ValidatorIndex) (_ *Epoch, weights [][]uint64, _ error) {
+	byOddness := map[bool][]answer[*Epoch]{}
+	for _, d := range drafts {
+		if d.IsRefuted {
+			continue
 		}
+		d.Income.Validators = slices.DeleteFunc(d.Income.Validators, func(v Validator) bool {
+			return !has(indices, v.Index) || v == Validator{Index: v.Index, EffectiveGwei: v.EffectiveGwei}
+		})
+		d.Income.Proposals = slices.DeleteFunc(d.Income.Proposals, func(p Proposal) bool { return !has(indices, p.Validator) })
+		if byOddness[d.IsOdd] = append(byOddness[d.IsOdd], answer[*Epoch]{d.Node, &d.Income}); d.Weights != nil {
+			weights = append(weights, d.Weights)
+		}
+	}
+	if len(byOddness) == 0 {
+		return nil, nil, Disputed(drafts[0].Node + " has named rewards that its own balances refute, and no other node gives the epoch")
 	}
 	income, err := settle(byOddness[byOddness[false] == nil], func(e *Epoch) *Epoch { return e })
 	return income, weights, err

@@ -66,10 +66,7 @@ func (s *source) readCorrelation(
 		return err
 	}
 	// The same step fines the attestations of the epoch before, and the next slot's block pays the sync committee.
-	others := &draft{Asked: indices, Income: Epoch{Epoch: income.Epoch - 1}}
-	for _, index := range indices {
-		others.Income.Validators = append(others.Income.Validators, Validator{Index: index})
-	}
+	others := blankDraft(income.Epoch-1, indices)
 	if err := s.readAttestations(ctx, others); err != nil {
 		return err
 	}

@@ -1,0 +1,153 @@
+package income
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file settles a difference between two drafts by the validators' balances. A node is refuted only by its own word:
+// if one of its balances has changed by just what another node says was paid, and not by what it says itself.
+// So a withdrawal or a deposit refutes nobody, and a wrong node cannot refute a sound one.
+
+// mostExamined is how many of the validators in dispute are looked at. One with no other movement is enough.
+const mostExamined = 16
+
+// gains are the changes of some balances, in gwei.
+type gains map[duty.ValidatorIndex]int64
+
+// part is a share of an epoch's income that reaches the balances at a time of its own.
+type part struct {
+	booked func(*Validator) int64
+	moved  func(*source, context.Context, duty.Epoch, []duty.ValidatorIndex) (gains, error)
+}
+
+var parts = []part{
+	{func(v *Validator) int64 { return v.SyncRewardGwei + v.SyncPenaltyGwei + v.BlockGwei }, (*source).movedByBlocks},
+	{(*Validator).AttestationGwei, (*source).movedByAttestations},
+}
+
+// examineSaved examines the saved drafts of some epochs, while the nodes still have their states.
+func (r *Reader) examineSaved(ctx context.Context, first, end duty.Epoch) (failure error) {
+	for epoch := first; epoch < end; epoch++ {
+		for _, attested := range []bool{false, true} {
+			saved, err := load[*draft](r, draftName(epoch, attested))
+			for _, d := range r.examine(ctx, saved) {
+				err = errors.Join(err, r.save(d))
+			}
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return failure
+}
+
+// examine marks those of an epoch's drafts that it can newly refute, and returns them. A node that fails refutes nothing.
+func (r *Reader) examine(ctx context.Context, drafts []*draft) (refuted []*draft) {
+	for _, past := range r.Node.Pasts() {
+		at := slices.IndexFunc(drafts, func(d *draft) bool { return d.Node == past.Name() && !d.IsRefuted })
+		if _, isSlow := r.slow.Load(past); at < 0 || isSlow {
+			continue
+		}
+		own := drafts[at]
+		if slices.ContainsFunc(parts, func(p part) bool { return r.refutes(ctx, past, p, own, drafts) }) {
+			own.IsRefuted, refuted = true, append(refuted, own)
+		}
+	}
+	return refuted
+}
+
+func (r *Reader) refutes(ctx context.Context, past beacon.Past, p part, own *draft, all []*draft) bool {
+	var disputed []duty.ValidatorIndex
+	var claims [][]int64 // of the other nodes, for each of those
+	for i := 0; i < len(own.Income.Validators) && len(disputed) < mostExamined; i++ {
+		ours := &own.Income.Validators[i]
+		var others []int64
+		for _, d := range all {
+			if theirs := d.Income.find(ours.Index); theirs != nil && p.booked(theirs) != p.booked(ours) {
+				others = append(others, p.booked(theirs))
+			}
+		}
+		if others != nil {
+			disputed, claims = append(disputed, ours.Index), append(claims, others)
+		}
+	}
+	if disputed == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, halfAnEpoch(past.Chain())/2)
+	defer cancel()
+	s, err := r.open(ctx, past)
+	if err != nil {
+		return false
+	}
+	moved, err := p.moved(s, ctx, own.Income.Epoch, disputed)
+	if err != nil || s.checkPin(ctx, own) != nil {
+		return false
+	}
+	for i, index := range disputed {
+		if gwei, isKnown := moved[index]; isKnown && slices.Contains(claims[i], gwei) {
+			return true
+		}
+	}
+	return false
+}
+
+// movedByBlocks returns what an epoch's blocks have added to some balances. The step before them pays older attestations.
+func (s *source) movedByBlocks(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (gains, error) {
+	others := blankDraft(epoch-2, indices)
+	if epoch >= 2 {
+		if err := s.readAttestations(ctx, others); err != nil {
+			return nil, err
+		}
+	}
+	return s.moved(ctx, max(s.chain.FirstSlot(epoch), 1)-1, s.chain.FirstSlot(epoch+1)-1, others)
+}
+
+// movedByAttestations returns what an epoch's attestations have added to some balances. The first state that shows that
+// has its slot's block too.
+func (s *source) movedByAttestations(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (gains, error) {
+	others, slot := blankDraft(epoch+2, indices), s.chain.FirstSlot(epoch+2)
+	span, err := s.past.Blocks(ctx, slot, slot)
+	if err != nil {
+		return nil, err
+	}
+	if block := span.After; block.Slot == slot {
+		if proposer := others.Income.find(block.Proposer); proposer != nil {
+			proposer.BlockGwei, err = s.past.BlockReward(ctx, block, mostBlockReward)
+		}
+		if err := cmp.Or(err, s.readSync(ctx, &others.Income, []beacon.Header{block}, nil)); err != nil {
+			return nil, err
+		}
+	}
+	return s.moved(ctx, slot-1, slot, others)
+}
+
+// moved returns how far some balances have risen between two states, less what a draft explains.
+func (s *source) moved(ctx context.Context, from, to duty.Slot, explained *draft) (gains, error) {
+	before, err := s.past.Balances(ctx, from, explained.Asked)
+	if err != nil {
+		return nil, err
+	}
+	after, err := s.past.Balances(ctx, to, explained.Asked)
+	moved := gains{}
+	for i, gwei := range after {
+		// A balance that stands still shows nothing: it may be empty, or have been swept back to its cap.
+		if gwei != before[i] {
+			moved[explained.Asked[i]] = gwei - before[i] - explained.Income.Validators[i].ConsensusGwei()
+		}
+	}
+	return moved, err
+}
+
+// blankDraft returns one in which some validators have owed nothing.
+func blankDraft(epoch duty.Epoch, indices []duty.ValidatorIndex) *draft {
+	d := &draft{Asked: indices, Income: Epoch{Epoch: epoch}}
+	for _, index := range indices {
+		d.Income.Validators = append(d.Income.Validators, Validator{Index: index})
+	}
+	return d
+}
