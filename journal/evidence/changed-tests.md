@@ -1649,3 +1649,10 @@ The same reader went through what had been weakened, or not read again, from `94
 |---|---|---|
 | `TestEveryCommandMeetsEveryTrouble`, `TestEachCommandHasARowInTheTable` | `setup`, `invite`, `serve` and `init` have rows, where they were exempt | none yet |
 | `TestACertificateIsRenewedWithNoRestart` | Follows a changed signature | none yet |
+
+## Plans that move
+
+| Test | Change | Second reader |
+|---|---|---|
+| The simulation's check `second-plan` | Looser, because [the rule has changed](../bugs/M15.md): the process that wrote a plan may give it a later slot with the same source, once its slot is truly over. Any other process must keep the version that it found | none yet |
+| `TestWalksOfSeven` | Stricter: the rules' walks also move plans | none yet |

@@ -61,7 +61,7 @@ At slot t the runs look alike. So each slot of absence that a rule forgives is a
 In run 1 the plan names slot 10. All are off from slot 1 to 6, keep their disks, and must sign in slot 10.
 In run 2 a reorg moves the validator to slot 5, and they sign there. In slot 6 their disks of slot 1 are put back, and their nodes show the old branch.
 In slot 6 the runs look alike, so following the reorg is a double vote. For a source, let run 2 sign a higher one: the old source in the next epoch then surrounds it.
-`move-later` is safe, and should win back about half of a reshuffle's loss. It was not built.
+`move-later` wins back about half of a reshuffle's loss. It has been built, [with a slot's more wait](../bugs/M15.md).
 
 ## The forecast, as tried
 

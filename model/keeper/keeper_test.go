@@ -35,6 +35,8 @@ func TestTheRulesHold(t *testing.T) {
 		"signing limits":           {handover: true},
 		"a member with no keeper":  {bare: 1},
 		"a member with a TPM":      {tpm: true, plain: 2},
+		"plans that move":          {epochs: 2, sources: 1, slots: 2, moves: true, vouches: true},
+		"moves, a slot apart":      {epochs: 2, sources: 1, slots: 3, lag: 1, moves: true, bare: 3},
 		"a member that fails over": {epochs: 2, sources: 1, slots: 2, failovers: true, tpm: true, bare: 2},
 	} {
 		search(t, name, r, safe)
@@ -59,9 +61,13 @@ func TestTheRulesHold(t *testing.T) {
 
 func TestEachWeakeningSlashesAndEachGoalIsReached(t *testing.T) {
 	oneEpoch := func(f flaw, plain int) rules { return rules{flaw: f, epochs: 2, sources: 1, slots: 2, plain: plain} }
+	moving := func(f flaw, lag int8) rules {
+		return rules{flaw: f, epochs: 2, sources: 1, slots: 2, lag: lag, moves: true, bare: 3}
+	}
 	for want, controls := range map[string][]rules{
 		doubleVote: {
 			oneEpoch(diskFirst, 2), oneEpoch(ownsDoubt, 0), oneEpoch(noStartSlot, 0),
+			moving(movesEarly, 0), moving(movesAtOnce, 1), moving(movesConfirmed, 0), moving(movesFound, 0),
 			{flaw: outlivesWorker, epochs: 2, sources: 1, slots: 2, failovers: true, bare: 2},
 			{flaw: twinKeepsTPM, epochs: 2, sources: 1, slots: 2, failovers: true, tpm: true, bare: 2},
 		},
@@ -69,8 +75,9 @@ func TestEachWeakeningSlashesAndEachGoalIsReached(t *testing.T) {
 			{flaw: outlivesStop, plain: 2}, {flaw: rolledBack, plain: 2}, {flaw: noStamp}, {flaw: noDoubt},
 			{flaw: believesUnused}, {flaw: earlyReports}, {flaw: oldAdoption}, {flaw: earlyProof, lag: 1, bare: 2},
 			{flaw: skipTPM, tpm: true, plain: 2}, {flaw: noPin, tpm: true, plain: 2}, {flaw: ownGeneration, generations: true},
+			{flaw: confirmerFalls, bare: 3},
 		},
-		goalReached: {{flaw: goalEdge, epochs: 2, slots: 2}, {flaw: goalSpell, epochs: 2, slots: 2}},
+		goalReached: {moving(goalMove, 0), {flaw: goalEdge, epochs: 2, slots: 2}, {flaw: goalSpell, epochs: 2, slots: 2}},
 	} {
 		for _, r := range controls {
 			search(t, string(r.flaw), r, want)
@@ -85,6 +92,7 @@ func TestWalksOfSeven(t *testing.T) {
 			t.Parallel()
 			r := rules{f: 2, epochs: 5, sources: 3, slots: 3, lag: 1, flaw: weakened}
 			r.tpm, r.vouches, r.generations = true, true, true
+			r.moves = weakened == ""
 			walks, signed := uint64(200_000), 0
 			if weakened == "" && !*deep {
 				walks = 3000

@@ -36,7 +36,11 @@ func (r *rules) steps(s *state, i int, c int8, emit func(*member, move)) {
 	if wasIn { // these are no acts in slot c: they may come in a start epoch that lies ahead
 		r.adoptions(s, i, e, try)
 		if mayBack {
-			try("confirms", followed, func(n *member) { r.back(n, e, followed) })
+			try("confirms", followed, func(n *member) {
+				r.back(n, e, followed)
+				n.onlyConfirmed = r.flaw == confirmerFalls && m.lowest == 0
+				n.in[e%2].unused = r.flaw == movesConfirmed && m.in[e%2].unused
+			})
 		}
 	}
 	m.acted = c
@@ -45,6 +49,7 @@ func (r *rules) steps(s *state, i int, c int8, emit func(*member, move)) {
 		return
 	}
 	r.writes(&m, e, try)
+	r.movePlan(&m, c, try)
 	r.vouch(&m, e, try)
 	if mayBack && followed.slot() == c%r.slots && c > m.quiet && m.stored < e {
 		try("signs", followed, func(n *member) {
@@ -60,10 +65,12 @@ func (r *rules) steps(s *state, i int, c int8, emit func(*member, move)) {
 func (r *rules) start(m *member, c int8, found plan) {
 	e := c / r.slots
 	m.owns, m.quiet, m.latest, m.stored, m.marked, m.untold = e+1, c, e, 0, false, false
+	m.onlyConfirmed = false
 	for i := range m.in {
-		m.in[i].own, m.in[i].follows = none, none
+		m.in[i].own, m.in[i].follows, m.in[i].unused = none, none, false
 	}
 	m.in[e%2].own, m.in[e%2].follows = found, found
+	m.in[e%2].unused = r.flaw == movesFound && found != none
 	m.lowest, m.setIn = r.lowestFor(image{e, found}), e
 }
 
@@ -97,8 +104,29 @@ func (r *rules) writes(m *member, e int8, try attempt) {
 			x := &n.in[e%2]
 			x.own, x.written = p, x.written|1<<p
 			if x.follows == none {
-				x.follows = p
+				x.follows, x.unused = p, r.moves
 			}
+			r.planned(n, image{e, p})
+		})
+	}
+}
+
+// movePlan moves an unused plan to any later slot, once no member can still be in its own.
+func (r *rules) movePlan(m *member, c int8, try attempt) {
+	e, slowest := c/r.slots, c%r.slots-r.lag
+	if r.flaw == movesAtOnce {
+		slowest = c % r.slots
+	}
+	old := m.in[e%2].own
+	if !m.in[e%2].unused || old.slot() >= slowest && r.flaw != movesEarly || !r.mayPlanHere(m) {
+		return
+	}
+	for slot := old.slot() + 1; slot < r.slots; slot++ {
+		p := planFor(slot, old.source())
+		try("moves its plan", p, func(n *member) {
+			x := &n.in[e%2]
+			x.own, x.follows, x.written = p, p, x.written|1<<p
+			n.marked = r.flaw == goalMove
 			r.planned(n, image{e, p})
 		})
 	}
@@ -121,6 +149,7 @@ func (r *rules) vouch(m *member, e int8, try attempt) {
 // back is what signing, confirming and adopting do. A member that is bound already confirms at once.
 func (r *rules) back(m *member, e int8, p plan) {
 	m.lowest, m.setIn = p.source(), e
+	m.in[e%2].unused, m.onlyConfirmed = false, false
 	if r.vouches {
 		m.backed = max(m.backed, p.source())
 	}

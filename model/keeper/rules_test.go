@@ -20,7 +20,13 @@ const (
 	ownGeneration  flaw = "a plan of another generation counts as none"
 	outlivesWorker flaw = "the stamp outlives a worker that was given up"
 	twinKeepsTPM   flaw = "the TPM takes a stamp from before a twin"
+	movesEarly     flaw = "a plan moves before its slot is past"
+	movesAtOnce    flaw = "a plan moves while a slower member can be in its slot"
+	movesConfirmed flaw = "a plan moves after it was confirmed"
+	movesFound     flaw = "a plan moves that was found on the disk"
+	confirmerFalls flaw = "a member that has only confirmed goes back on 2f reports"
 
+	goalMove  flaw = "all sign under a plan that they have moved"
 	goalEdge  flaw = "all sign the latest source after proven starts with no plan"
 	goalSpell flaw = "all sign an older source after proven starts with no plan"
 )

@@ -33,8 +33,8 @@ type rules struct {
 	bare                   int  // honest members with no keeper
 	plain                  int  // honest members with no TPM, no second machine and no snapshot
 
-	tpm, handover, vouches, generations, failovers bool
-	flaw                                           flaw
+	tpm, handover, vouches, generations, failovers, moves bool
+	flaw                                                  flaw
 }
 
 func (r *rules) honest() int { return 2*r.f + 1 }
@@ -45,6 +45,7 @@ func (r *rules) highest(e int8) int8 { return min(max(e-1, 0), r.sources-1) }
 // epoch is a member's part in one epoch.
 type epoch struct {
 	own, follows plan // what the running process knows
+	unused       bool // it has written its own plan, and has not signed, confirmed or adopted
 	// What any image has done. No rollback shrinks these.
 	written, confirmed, signed uint16
 	again                      uint16 // signed by two processes, and so perhaps with two heads
@@ -63,7 +64,8 @@ type member struct {
 	limit         int8    // the signing limit's source, or noLimit
 	backed        int8    // the highest source that any image has backed; kept only for vouches
 	said          [3]int8 // for each source, the latest epoch for which any image has reported it, or less
-	marked        bool    // for the goals: a proven start found no plan for its epoch
+	marked        bool    // for the goals: a proven start found no plan for its epoch, or a plan has moved
+	onlyConfirmed bool    // for confirmerFalls: the lowest source is that of a plan which the process has not signed under
 	in            [2]epoch
 	keeping
 }
@@ -130,7 +132,7 @@ func (r *rules) tidy(s *state, m *member) {
 	}
 	if oldest := r.oldest(s); oldest < m.latest {
 		old := &m.in[oldest%2]
-		old.own, old.follows = none, none
+		old.own, old.follows, old.unused = none, none, false
 		if oldest < m.acted/r.slots {
 			old.written = 0
 		}
@@ -144,7 +146,11 @@ func (r *rules) settle(s *state) {
 		fell = false
 		for i := range r.honest() {
 			m := &s.m[i]
-			if m.lowest > 0 && r.others(s, i, func(o *member) bool { return o.said[m.lowest-1] >= m.setIn }) > r.f {
+			if m.lowest == 0 {
+				continue
+			}
+			reports := r.others(s, i, func(o *member) bool { return o.said[m.lowest-1] >= m.setIn })
+			if reports > r.f || m.onlyConfirmed && reports == r.f {
 				m.lowest--
 				r.tidy(s, m)
 				fell = true
@@ -214,7 +220,7 @@ func (r *rules) verdict(s *state) string {
 			return surroundVote
 		}
 		top = p.source()
-		if r.flaw == goalEdge && top > 0 || r.flaw == goalSpell && top < r.highest(e) {
+		if r.flaw == goalEdge && top > 0 || r.flaw == goalSpell && top < r.highest(e) || r.flaw == goalMove {
 			if r.others(s, -1, func(o *member) bool { return o.marked && p.in(o.in[e%2].signed) }) == r.honest() {
 				return goalReached
 			}

@@ -18,7 +18,7 @@ func TestBeforeTheMigrationViewsPassNoImageThatIsTwoEpochsOld(t *testing.T) {
 	}
 }
 
-// Its node has named too high a source once, and a liar has had it confirm that plan. The chain does not finalise.
+// Its node and another have named too high a source, and a liar has had it confirm that plan. The chain does not finalise.
 func TestOneLiarCannotKeepAMisledMemberFromTheChainsSource(t *testing.T) {
 	known.Bug(t, "C944", "beside a report of source 4, it cannot plan")
 	for _, third := range []duty.Epoch{1, 4} {

@@ -179,8 +179,8 @@ func (s *simulation) mayBeLockedOut(d duty.Duty) bool {
 		key := planKey{s.keys.Cluster.Validator(d.Validator).GenerationID(), misled}
 		planners := 0
 		for _, m := range s.machines {
-			plan, written := m.plans[key]
-			if slices.Contains(members, uint32(m.id)) && (s.byzantine[uint32(m.id)] || written && plan.Source == misled-1) {
+			history, written := m.plans[key]
+			if slices.Contains(members, uint32(m.id)) && (s.byzantine[uint32(m.id)] || written && history.versions[0].Source == misled-1) {
 				planners++
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -16,10 +15,10 @@ type machine struct {
 	*simulation
 	id           cluster.OperatorID
 	firstVault   *sharedb.Contents
-	plans        map[planKey]slashing.Plan // that any image of it has written
-	unsavedPlans map[planKey]*process      // those of them that this process has not yet seen saved
-	rolledBack   bool                      // its disk is an old image, or comes from one
-	promised     bool                      // it has signed a handover of its shares
+	plans        map[planKey]*planHistory // that any image of it has written
+	unsavedPlans map[planKey]*process     // those of them that this process has not yet seen saved
+	rolledBack   bool                     // its disk is an old image, or comes from one
+	promised     bool                     // it has signed a handover of its shares
 
 	volume     *volume
 	backups    []backup // one from before each write

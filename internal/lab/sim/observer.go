@@ -144,6 +144,30 @@ type planKey struct {
 	epoch      duty.Epoch
 }
 
+// planHistory is one plan, with each slot to which its author has moved it.
+type planHistory struct {
+	author   *process
+	versions []slashing.Plan
+	found    map[*process]slashing.Plan // what each later process had on its disk
+}
+
+// admits reports whether a process may have a plan, and notes that it has.
+// Only the author may change the plan: to a later slot with the same source, once its slot is truly over.
+func (h *planHistory) admits(p *process, plan slashing.Plan) bool {
+	if p != h.author {
+		if _, known := h.found[p]; !known {
+			h.found[p] = plan
+		}
+		return plan == h.found[p] && slices.Contains(h.versions, plan)
+	}
+	last := h.versions[len(h.versions)-1]
+	if plan.Source == last.Source && plan.Slot > last.Slot && p.now >= p.world.Start(last.Slot+1) {
+		h.versions = append(h.versions, plan)
+		return true
+	}
+	return plan == last
+}
+
 // observePlans holds the plans that a process has just written against those of the operator's other images.
 func (p *process) observePlans() {
 	if p.byzantine[uint32(p.id)] {
@@ -158,12 +182,12 @@ func (p *process) observePlans() {
 		// A vouch lets a process write a plan in place of one that never reached the disk, and so was never told to anybody.
 		writer, unsaved := p.unsavedPlans[key]
 		replaces := p.vouched && unsaved && writer != p
-		if first, known := p.plans[key]; !known || replaces {
+		if history := p.plans[key]; history == nil || replaces {
 			p.unsavedPlans[key] = p
 			p.log("operator %d: plans for validator %d %+v", p.id, v.Index, plan)
-			p.plans[key] = plan
-		} else if first != plan {
-			p.violate(SecondPlan, "operator %d wrote %+v for validator %d, and then %+v", p.id, first, v.Index, plan)
+			p.plans[key] = &planHistory{author: p, versions: []slashing.Plan{plan}, found: map[*process]slashing.Plan{}}
+		} else if !history.admits(p, plan) {
+			p.violate(SecondPlan, "operator %d wrote %+v for validator %d, and then %+v", p.id, history.versions, v.Index, plan)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/chain"
@@ -113,7 +112,7 @@ func (s *simulation) setUp(seed uint64) {
 	for i := range s.plan.Operators {
 		id := cluster.OperatorID(i + 1)
 		vault := s.keys.ShareDB(id, records)
-		m := &machine{simulation: s, id: id, firstVault: vault, plans: map[planKey]slashing.Plan{}, volume: &volume{Disk: memdisk.New(), vault: vault}}
+		m := &machine{simulation: s, id: id, firstVault: vault, plans: map[planKey]*planHistory{}, volume: &volume{Disk: memdisk.New(), vault: vault}}
 		m.unsavedPlans = map[planKey]*process{}
 		s.machines = append(s.machines, m)
 		s.after(s.upTo(s.chain.SlotLength/2), m.revive)

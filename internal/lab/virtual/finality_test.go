@@ -255,3 +255,17 @@ func TestTheStatusSaysWhatEndsAFenceBesideADeadMember(t *testing.T) {
 		n.ExpectAllLanded(102, 130)
 	})
 }
+
+// Operator 4 asks for confirmations of whatever is reported to it, and reports what it likes. It signs nothing from slot 96 on.
+func TestALiarCannotBindAMemberThatAloneIsMisled(t *testing.T) {
+	t.Parallel()
+	const liar = "\n  - {at: 0, who: {ids: [4]}, do: lie, how: false_history}"
+	virtual.Run(t, virtual.Options{Scenario: noFinality + liar}, func(n *virtual.Network) {
+		n.RunTo(63.9)
+		end := nameHighestSource(n, 1, 4)
+		n.RunTo(96)
+		end()
+		n.Operator(4).Kill()
+		n.ExpectAllLanded(98, 160)
+	})
+}
