@@ -1,19 +1,19 @@
-# P911: a delegated key's creation cannot finish while a member that died before the dealing is gone
+# P911: a delegated key's creation could not finish while a member that died before the dealing was gone
 
-**Status.** Fixed for the API's jobs. Open for a delegated `pool create`.
+**Status.** Fixed.
 
 Case: caught-cheat-strands-an-api-job
 
 **Found by.** A reader of the documents. An outside tester then showed it with a member that cheats.
 
-**How it showed.** A member dies between the mandate of a job and its dealing, or is barred. Each repeat tried the same members, and failed.
+**How it showed.** A member died between the mandate of a job or a plan and its dealing, or was barred. Each repeat tried the same members, and failed.
 
 **Cause.** The log lets a delegated key order a validator id only once, and withdraw nothing.
 
-**Fix.** Each validator of a job has three ids, which follow from the job's name. A repeat orders the next with other members. The first that has a switch is the job's, and no other gets a deposit, so a late switch cannot double the job. The fold is as it was.
+**Fix.** Each new validator has four ids, which differ in their last two bits. A repeat orders the next with other members. The first that has a switch is the validator, and no other gets a deposit, so a late switch cannot double an order. The fold is as it was.
 
-**What is left.** A plan and a named batch count their validators by the ids that the log has, so a second id would read as a further validator. That was not tried. The guardian's `pool bar` withdraws the order, and the repeat then chooses others.
+The first fix derived further ids from a job's name. Only that job could tell them from other validators, so it was of no use for plans and batches. Now every command and folder can, and that code is gone.
 
-**Cost.** Such a repeat first waits five minutes, with the folder locked. Each further order spends the delegation, and the earlier one keeps its seats until `pool discard`. A copy of the pool on v0.3.0 knows only the first id.
+**Cost.** Such a repeat first waits five minutes, with the folder locked. Each further order spends the delegation, and the earlier one keeps its seats until `pool discard`. A copy of the pool on v0.3.0 takes the ids for different validators, and would make both if the member came back.
 
-**Test.** `TestARepeatedJobExchangesAMemberThatHasDied`, `TestAJobHandsOutOneDepositWhicheverTryIsMadeFirst` and `TestAMembersRestartCostsAJobNoSecondOrder`. Expected to fail: `TestADelegatedPlanExchangesAMemberThatHasDied`.
+**Test.** `TestADelegatedPlanExchangesAMemberThatHasDied`, `TestADelegatedBatchKeepsItsSizeAndCustomerThroughAnExchange`, `TestADelegatedPlanExchangesNoNamedMemberAndNeverOverdraws`, `TestALateDraftOfTheFirstTryGetsNoSecondDeposit`, `TestARepeatedJobExchangesAMemberThatHasDied`, `TestAJobHandsOutOneDepositWhicheverTryIsMadeFirst` and `TestAMembersRestartCostsAJobNoSecondOrder`.

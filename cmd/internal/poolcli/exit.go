@@ -148,8 +148,40 @@ func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exit
 	} else if err == nil && len(wanted) > 0 {
 		err = p.CheckNoSourcesStay(ctx, keys)
 	}
-	if err != nil || len(wanted) == 0 {
+	if needed, isNeeded := errors.AsType[*coordinator.NeededTargetsError](err); isNeeded && (len(keys) == 0 || mandates != nil) {
+		return p.exitAllBut(ctx, needed, wanted, options, mandates, result)
+	}
+	if err != nil {
 		return err
+	}
+	return p.exitWanted(ctx, keys, wanted, options, mandates, result)
+}
+
+// exitAllBut is for a list of validators that its owner cannot just type again, and may need ended in a hurry.
+func (p openPool) exitAllBut(
+	ctx context.Context, needed *coordinator.NeededTargetsError, wanted []exitEntry, options *exitOptions, mandates []mandate.Mandate, result *exitsResult,
+) error {
+	var others []exitEntry
+	for _, want := range wanted {
+		if slices.Contains(needed.Targets, want.PublicKey) {
+			result.Exits = append(result.Exits, want)
+		} else {
+			others = append(others, want)
+		}
+	}
+	err := p.exitWanted(ctx, nil, others, options, mandates, result)
+	if kept := len(wanted) - len(others); kept > 0 {
+		err = errors.Join(err, fmt.Errorf("%s must STAY ACTIVE, so let no operator shut down: %w", cli.Counted(kept, "validator"), needed))
+	}
+	return err
+}
+
+// exitWanted signs the wanted exits, and saves or sends them.
+func (p openPool) exitWanted(
+	ctx context.Context, keys []tbls.PublicKey, wanted []exitEntry, options *exitOptions, mandates []mandate.Mandate, result *exitsResult,
+) error {
+	if len(wanted) == 0 {
+		return nil
 	}
 	exits, outcome, err := p.signExits(ctx, keys, wanted, options, mandates)
 	signed := map[tbls.PublicKey]deposits.Exit{}

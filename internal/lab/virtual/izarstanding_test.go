@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -150,6 +151,28 @@ func TestAnExitOfAllLeavesNoStoppedSourceWithoutItsTarget(t *testing.T) {
 		})
 		if !strings.Contains(fmt.Sprint(err), "would be exited instead") {
 			n.T.Error(err)
+		}
+	})
+}
+
+func TestOnlyTheTargetOfAStoppedSourceIsKeptFromAnExitOfAll(t *testing.T) {
+	t.Parallel()
+	options := beforeIzar(30, 96)
+	options.Scenario = strings.Replace(options.Scenario, "validators: 1", "validators: 2", 1)
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(0.7)
+		target := must(readStakes(n)).Stakes[0]
+		secrets, keys := importNew(n, 1)
+		n.Pool.Do(makeIzarKeys(128, time.Minute, target.Key))
+		registerIzarKey(n, 0, target.Credentials.Address())
+		n.Ledger.SubmitFrom(chain.BareKeysAddress, request.ConsolidateAtIzar(request.Name(keys[0]), target.Name))
+		n.RunTo(max(n.Now(), 36.7))
+		n.Pool.Do(stopImported(secrets))
+		_, err := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return new(report.Outcome), p.CheckNoSourcesStay(ctx, nil)
+		})
+		if needed, is := errors.AsType[*coordinator.NeededTargetsError](err); !is || len(needed.Targets) != 1 || needed.Targets[0] != target.Key {
+			n.T.Errorf("got %v, want only the target named", err)
 		}
 	})
 }

@@ -29,6 +29,7 @@ type NewValidator struct {
 	Foreign bool `json:"-"`
 
 	terms     mandate.Create // with no keys
+	record    uint64         // the number of its last mandate's, if everOrdered has found it
 	isGivenUp bool           // by `pool discard`; or the log has dropped it, and no order stands for it
 }
 
@@ -37,7 +38,7 @@ type NewValidator struct {
 func (p *Pool) Batch(name string) (batch []NewValidator) {
 	state, c := p.State(), &command{Pool: p}
 	for v := range state.Like(func(v *validator) bool { return name != "" || v.Newest() == nil }) {
-		if v.Imported() || name != "" && !planner.InBatch(state.Pool, name, v.ValidatorID) {
+		if v.Imported() || name != "" && !planner.InBatch(state.Pool, name, v.ValidatorID) || p.isOutranked(v) {
 			continue
 		}
 		one := NewValidator{ID: v.ValidatorID, Foreign: !c.mayFund(v), isGivenUp: v.GivenUp}
@@ -55,7 +56,7 @@ func (p *Pool) Batch(name string) (batch []NewValidator) {
 	plan, err := p.folder.Plan()
 	for _, key := range plan.Keys {
 		// Create says what is wrong with a plan.
-		if err == nil && state.Validator(key.ValidatorID) == nil && (name == "" || planner.InBatch(state.Pool, name, key.ValidatorID)) {
+		if err == nil && p.isLacking(key.ValidatorID) && (name == "" || planner.InBatch(state.Pool, name, key.ValidatorID)) {
 			batch = append(batch, NewValidator{ID: key.ValidatorID, Members: key.Members, terms: plan})
 		}
 	}
@@ -72,9 +73,11 @@ var ErrGivenUp = errors.New("order them anew under another --batch")
 func (p *Pool) wholeBatch(name string) ([]NewValidator, error) {
 	batch, isListed := p.Batch(name), map[manifest.Digest]bool{}
 	for _, v := range batch {
-		isListed[v.ID] = true
+		isListed[manifest.TryGroup(v.ID)] = true
 	}
-	isMissing := func(id manifest.Digest) bool { return !isListed[id] && planner.InBatch(p.State().Pool, name, id) }
+	isMissing := func(id manifest.Digest) bool {
+		return !isListed[manifest.TryGroup(id)] && planner.InBatch(p.State().Pool, name, id)
+	}
 	if was, err := p.wasEverOrdered(isMissing); !was {
 		return batch, err
 	}
@@ -83,13 +86,13 @@ func (p *Pool) wholeBatch(name string) ([]NewValidator, error) {
 }
 
 // everOrdered returns a batch's validators as their last mandates have them. A name is free again once the log has none
-// of its validators, so the mandates from before that do not count.
+// of its validators. So a mandate from before that counts only while its own order stands, and no other terms take the name.
 func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
 	orders, err := p.folder.Orders()
 	if err != nil {
 		return nil, err
 	}
-	places := map[manifest.Digest]int{}
+	isFree := true
 	for event, err := range p.Events() {
 		if err != nil {
 			return nil, err
@@ -97,24 +100,29 @@ func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
 		if event.Void != nil {
 			continue
 		}
+		var ordered []NewValidator
+		isOrdered := map[manifest.Digest]bool{}
 		for _, key := range newKeysIn(event.Entry) {
 			if !planner.InBatch(p.State().Pool, name, key.ValidatorID) {
 				continue
 			}
-			if _, isKnown := places[key.ValidatorID]; !isKnown {
-				places[key.ValidatorID], all = len(all), append(all, NewValidator{})
-			}
-			one := NewValidator{ID: key.ValidatorID, Members: key.Members, terms: *event.Entry.Mandate.Create}
+			one := NewValidator{ID: key.ValidatorID, Members: key.Members, terms: *event.Entry.Mandate.Create, record: event.After.Records}
 			one.Foreign = event.After.Validator(one.ID).ByDelegate() && !p.hasOrdered(key, one.terms)
 			one.isGivenUp = !one.Foreign && orders.For(one.ID) == nil
-			all[places[one.ID]] = one
+			ordered, isOrdered[manifest.TryGroup(one.ID)] = append(ordered, one), true
 		}
-		if !slices.ContainsFunc(all, func(v NewValidator) bool { return event.After.Validator(v.ID) != nil }) {
-			all = nil
-			clear(places)
+		all = append(slices.DeleteFunc(all, func(v NewValidator) bool {
+			return isOrdered[manifest.TryGroup(v.ID)] || isFree && len(ordered) > 0 && !v.isOnTerms(ordered[0].terms)
+		}), ordered...)
+		if isFree = !slices.ContainsFunc(all, func(v NewValidator) bool { return leadingIn(event.After, v.ID) != nil }); isFree {
+			all = filter(all, func(v NewValidator) bool { return !v.Foreign && !v.isGivenUp && v.record > orders.For(v.ID).After })
 		}
 	}
 	return all, nil
+}
+
+func (v NewValidator) isOnTerms(terms mandate.Create) bool {
+	return v.terms.Credentials == terms.Credentials && v.terms.Gwei == terms.Gwei && v.terms.Own == terms.Own
 }
 
 func newKeysIn(entry *poolstate.Entry) []mandate.NewKey {
@@ -175,7 +183,7 @@ func (p *Pool) plannedAlready(sizes []int, named []cluster.OperatorID, options p
 	book, _ := p.Customers() // with no book, no customer matches
 	isBegun := slices.ContainsFunc(batch, func(v NewValidator) bool { return v.PublicKey != nil })
 	isAsked := func(v NewValidator, size int) bool {
-		if v.terms.Credentials != terms.Credentials || v.terms.Gwei != terms.Gwei || v.terms.Own != terms.Own {
+		if !v.isOnTerms(terms) {
 			return false
 		}
 		if isBegun { // its customer may have changed since, and a barred member may have been replaced

@@ -46,7 +46,6 @@ type command struct {
 	enacted  []mandate.Mandate // the last that it has tried to send
 
 	seating seatNotes
-	request requestTries
 
 	shortImports []tbls.PublicKey // past their checks, with a member that has lost its share
 
@@ -244,7 +243,7 @@ func (c *command) planner() planner.Pool {
 	state := c.State()
 	pool := planner.Pool{
 		Log: state, Operators: c.roster(), Keys: c.keys, Funded: c.funded, IzarKeys: c.izarCertificates,
-		Planned:   filter(c.planned, func(key mandate.NewKey) bool { return state.Validator(key.ValidatorID) == nil }),
+		Planned:   filter(c.planned, func(key mandate.NewKey) bool { return c.isLacking(key.ValidatorID) }),
 		Excluded:  slices.Concat(c.options.LeftOut, c.links.CutOff()),
 		LeftOutOf: c.leftOutOf,
 		Failing:   slices.Collect(maps.Keys(c.silent)),

@@ -77,7 +77,9 @@ func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.Validator
 	if err := p.noteCustomer(options.Customer, validatorIDs); err != nil {
 		return err
 	}
-	return p.folder.SavePlan(order, folder.Order{Since: p.State().Time, Exchangeable: len(options.Committee) == 0, LeftOut: p.options.LeftOut})
+	return p.folder.SavePlan(order, folder.Order{
+		Since: p.State().Time, After: p.State().Records, Exchangeable: len(options.Committee) == 0, LeftOut: p.options.LeftOut,
+	})
 }
 
 // EarlierDeposits returns the paths of the latest files of deposits that one command before the last has written.
@@ -110,7 +112,11 @@ func (c *command) carryOut(plan mandate.Create) (*report.Outcome, error) {
 	}
 	stored := c.planned
 	c.planned = plan.Keys
+	mandated := validatorIDsOf(filter(slices.Collect(c.State().Like(isUndealtByDelegate)), c.mayMake))
 	if err := c.orderPlan(plan); err != nil {
+		return nil, err
+	}
+	if err := c.orderStrandedAnew(mandated); err != nil {
 		return nil, err
 	}
 	r := c.newRunner()
@@ -164,7 +170,7 @@ func (c *command) orderPlan(terms mandate.Create) error {
 // undealt returns the keys of the plan that are ordered by this folder or by the guardian, and have no shares.
 func (c *command) undealt() (open []*validator) {
 	for _, key := range c.planned {
-		if v := c.State().Validator(key.ValidatorID); c.mayMake(v) {
+		if v := c.leading(key.ValidatorID); c.mayMake(v) {
 			open = append(open, v)
 		}
 	}

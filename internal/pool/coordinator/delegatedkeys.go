@@ -82,15 +82,15 @@ func (p *Pool) hasOrdered(key mandate.NewKey, terms mandate.Create) bool {
 	return err == nil && notes.Ordered(p.orderDigest(key, terms.Credentials, terms.Gwei, terms.Own))
 }
 
-// isTakenByOthers takes the log's validator with a planned id, or nil.
+// isTakenByOthers takes the leading try of a planned id, or nil.
 func (c *command) isTakenByOthers(v *validator) bool {
-	return v != nil && c.isInScope(v) && !c.mayFund(v)
+	return v != nil && c.isInScope(v) && !c.isOrderedHere(v)
 }
 
 // checkPlanIsOurs fails if a delegated key has ordered some of the plan's validators, and not from this folder.
 func (c *command) checkPlanIsOurs(stored []mandate.NewKey) error {
 	for _, key := range stored {
-		if v := c.State().Validator(key.ValidatorID); c.isTakenByOthers(v) {
+		if v := c.leading(key.ValidatorID); c.isTakenByOthers(v) {
 			return fmt.Errorf("the delegated key %v has ordered some of the planned validators from another folder, "+
 				"so they get no deposits here. If that folder is none of yours, run `splitkey pool hot-key`", v.CreatedBy)
 		}
@@ -178,6 +178,13 @@ func (r Request) text() string {
 		r.Name, r.Count, r.Size, r.Compounding, r.Gwei, r.Withdrawal[:], codec.Marshal(r.OwnPolicy), r.Customer)
 }
 
+func (r Request) validatorIDs(pool manifest.Digest) (ids []manifest.Digest) {
+	for place := range r.Count {
+		ids = append(ids, sha256.Sum256(fmt.Appendf(nil, "splitkey request\x00%x %d %s", pool[:], place, r.Name)))
+	}
+	return ids
+}
+
 // ErrOrderedElsewhere says that the log has a request's validators, and the folder's store does not know the request.
 var ErrOrderedElsewhere = errors.New("the log has this request's validators, but this folder has not ordered them " +
 	"on these terms, or has lost its store. Their deposits may have been handed out before, so none is written")
@@ -191,23 +198,24 @@ func (p *Pool) CreateOnce(ctx context.Context, r Request) ([]deposit.Data, *repo
 		c.keepOrders()
 		err = cmp.Or(c.findFunded(), p.checkTakesDeposits(ctx), c.openLedger())
 	}
+	ids := r.validatorIDs(p.State().Pool)
+	mandated := slices.DeleteFunc(slices.Clone(ids), p.isLacking)
 	if err == nil {
-		c.noteTries(r)
 		err = c.order(func() ([]mandate.Order, error) { return c.planRequest(r) })
 	}
 	if err == nil {
-		err = c.orderStrandedAnew(r)
+		err = c.orderStrandedAnew(mandated)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	runner := c.newRunner()
-	outcome, err := c.finish(runner, c.create(runner, filter(c.leadingTries(), (*validator).HasSeats)))
+	outcome, err := c.finish(runner, c.create(runner, filter(c.leadingTries(ids), (*validator).HasSeats)))
 	outcome.FailWithoutDeposit()
 	if err = cmp.Or(err, outcome.Err()); err != nil {
 		return nil, outcome, err
 	}
-	messages := firstDeposits(filter(c.leadingTries(), func(v *validator) bool { return v.Newest() != nil && !v.GivenUp && c.mayFund(v) }))
+	messages := firstDeposits(filter(c.leadingTries(ids), func(v *validator) bool { return v.Newest() != nil && !v.GivenUp && c.mayFund(v) }))
 	if len(messages) < r.Count {
 		return nil, outcome, fmt.Errorf("%d of the validators were withdrawn or given up", r.Count-len(messages))
 	}
@@ -217,20 +225,11 @@ func (p *Pool) CreateOnce(ctx context.Context, r Request) ([]deposit.Data, *repo
 
 // planRequest returns the order for those of a request's validators that the log lacks.
 func (c *command) planRequest(r Request) ([]mandate.Order, error) {
-	var ids []manifest.Digest
-	for _, tries := range c.request.places {
-		logged := c.current(tries)
-		if len(filter(logged, c.isOrderedHere)) < len(logged) {
-			return nil, ErrOrderedElsewhere
-		}
-		if len(logged) == 0 {
-			ids = append(ids, tries[0])
-		}
+	all := r.validatorIDs(c.State().Pool)
+	if logged := c.leadingTries(all); len(filter(logged, c.isOrderedHere)) < len(logged) {
+		return nil, ErrOrderedElsewhere
 	}
-	return c.planRequested(r, ids)
-}
-
-func (c *command) planRequested(r Request, ids []manifest.Digest) ([]mandate.Order, error) {
+	ids := filter(all, c.isLacking)
 	if len(ids) == 0 {
 		return nil, nil
 	}

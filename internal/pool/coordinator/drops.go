@@ -20,10 +20,9 @@ type drop struct {
 	isDiscard            bool
 }
 
-// drops returns, in the log's order, those that leave a validator with none of its ids in the log.
-// idsOf gives all ids of the validator that has one id, or none if it is of no interest.
-func (p *Pool) drops(idsOf func(manifest.Digest) []manifest.Digest) (drops []drop, _ error) {
-	if was, err := p.wasEverOrdered(func(id manifest.Digest) bool { return len(idsOf(id)) > 0 }); !was {
+// drops returns, in the log's order, those that leave one of some validators with none of its tries in the log.
+func (p *Pool) drops(matters func(validatorID manifest.Digest) bool) (drops []drop, _ error) {
+	if was, err := p.wasEverOrdered(matters); !was {
 		return nil, err
 	}
 	var ordered []manifest.Digest
@@ -38,13 +37,13 @@ func (p *Pool) drops(idsOf func(manifest.Digest) []manifest.Digest) (drops []dro
 		}
 		after := event.After
 		add := func(id, by manifest.Digest, isDiscard bool) {
-			if !slices.ContainsFunc(idsOf(id), func(id manifest.Digest) bool { return after.Validator(id) != nil }) {
+			if leadingIn(after, id) == nil {
 				drops = append(drops, drop{id, by, after.Time, isDiscard})
 			}
 		}
 		switch {
 		case order.Create != nil:
-			for _, key := range filter(order.Create.Keys, func(key mandate.NewKey) bool { return len(idsOf(key.ValidatorID)) > 0 }) {
+			for _, key := range filter(order.Create.Keys, func(key mandate.NewKey) bool { return matters(key.ValidatorID) }) {
 				ordered = append(ordered, key.ValidatorID)
 			}
 		case len(order.Cancel) > 0:
@@ -66,19 +65,17 @@ func (p *Pool) drops(idsOf func(manifest.Digest) []manifest.Digest) (drops []dro
 
 // dropsOf returns those that have taken one of an order's validators since it was given.
 func (p *Pool) dropsOf(order folder.Order) ([]drop, error) {
-	idsOf := map[manifest.Digest][]manifest.Digest{}
-	for _, ids := range order.Validators() {
-		for _, id := range ids {
-			idsOf[id] = ids
-		}
+	groups := map[manifest.Digest]bool{}
+	for _, id := range order.ValidatorIDs {
+		groups[manifest.TryGroup(id)] = true
 	}
-	drops, err := p.drops(func(id manifest.Digest) []manifest.Digest { return idsOf[id] })
+	drops, err := p.drops(func(id manifest.Digest) bool { return groups[manifest.TryGroup(id)] })
 	return filter(drops, func(d drop) bool { return d.at > order.Since }), err
 }
 
 // revivable returns the mandates whose dropped keys the log does not show as discarded, or would not after a withdrawal.
 func (p *Pool) revivable() (mandates []manifest.Digest, _ error) {
-	drops, err := p.drops(func(id manifest.Digest) []manifest.Digest { return filter([]manifest.Digest{id}, p.isUnlogged) })
+	drops, err := p.drops(p.isLacking)
 	last := map[manifest.Digest]drop{}
 	for _, d := range drops {
 		last[d.validatorID] = d
@@ -96,10 +93,6 @@ func (p *Pool) revivable() (mandates []manifest.Digest, _ error) {
 }
 
 func isUndealtByDelegate(v *validator) bool { return v.ByDelegate() && v.Newest() == nil }
-
-func (p *Pool) isUnlogged(validatorID manifest.Digest) bool {
-	return p.State().Validator(validatorID) == nil
-}
 
 func (p *Pool) wasEverOrdered(matches func(validatorID manifest.Digest) bool) (bool, error) {
 	return p.hasMandate(0, func(m *mandate.Mandate) bool {

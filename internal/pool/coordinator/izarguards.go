@@ -65,8 +65,20 @@ func (p *Pool) izarKeyOwners(ctx context.Context, validators []*validator) (map[
 	return owners, err
 }
 
-// CheckNoSourcesStay refuses to end a target for Izar without its sources, since the fork would exit those with their stake.
-// No keys stands for all that the pool runs.
+// NeededTargetsError names the targets for Izar whose sources would stay.
+type NeededTargetsError struct {
+	Targets []tbls.PublicKey
+	example beacon.PQRegistration
+}
+
+func (e *NeededTargetsError) Error() string {
+	return fmt.Sprintf("validator %d is to be consolidated into validator %d at Izar, and would be exited instead. "+
+		"Exit its sources too, or consolidate it into another target. To end it regardless, save its exit and broadcast that",
+		e.example.Validator, e.example.Target)
+}
+
+// CheckNoSourcesStay refuses, with a NeededTargetsError, to end a target for Izar without its sources, since the fork would
+// exit those with their stake. No keys stands for all that the pool runs.
 func (p *Pool) CheckNoSourcesStay(ctx context.Context, ending []tbls.PublicKey) error {
 	if rules, err := p.presentRules(ctx); err != nil || rules.Name != duty.Heze {
 		return err
@@ -92,19 +104,24 @@ func (p *Pool) CheckNoSourcesStay(ctx context.Context, ending []tbls.PublicKey) 
 	if err = cmp.Or(unread, err); err != nil {
 		return fmt.Errorf("a validator has a leanXMSS key, and we cannot tell whether others count on it at Izar: %w", err)
 	}
-	targets, staying := map[duty.ValidatorIndex]bool{}, map[duty.ValidatorIndex]bool{}
+	targets, staying := map[duty.ValidatorIndex]tbls.PublicKey{}, map[duty.ValidatorIndex]bool{}
 	for _, r := range registrations {
-		_, targets[r.Validator] = owners[r.Key]
+		if owner, isEnding := owners[r.Key]; isEnding {
+			targets[r.Validator] = owner
+		}
 	}
 	for _, state := range states {
 		staying[state.Index] = !state.Status.Leaving()
 	}
+	needed := new(NeededTargetsError)
 	for _, r := range registrations {
-		if staying[r.Validator] && targets[r.Target] {
-			return fmt.Errorf("validator %d is to be consolidated into validator %d at Izar, and would be exited instead; no exit was sent. "+
-				"Exit its sources too, or consolidate it into another target. To end it regardless, save its exit and broadcast that",
-				r.Validator, r.Target)
+		if target, isEnding := targets[r.Target]; isEnding && staying[r.Validator] {
+			needed.Targets, needed.example = append(needed.Targets, target), r
+			delete(targets, r.Target)
 		}
 	}
-	return nil
+	if len(needed.Targets) == 0 {
+		return nil
+	}
+	return fmt.Errorf("no exit was sent: %w", needed)
 }

@@ -107,9 +107,9 @@ func (c *command) unregistered(validators []*validator) ([]*validator, error) {
 func (c *command) writeDeposits(signed []deposits.Signed, outcome *report.Outcome) error {
 	orders := map[manifest.Digest]int{}
 	for _, key := range c.planned {
-		orders[key.ValidatorID] = math.MaxInt
+		orders[manifest.TryGroup(key.ValidatorID)] = math.MaxInt
 	}
-	if c.options.request == "" && slices.ContainsFunc(signed, func(s deposits.Signed) bool { return orders[s.ValidatorID] == 0 }) {
+	if c.options.request == "" && slices.ContainsFunc(signed, func(s deposits.Signed) bool { return orders[manifest.TryGroup(s.ValidatorID)] == 0 }) {
 		for event, err := range c.Events() {
 			if err != nil {
 				return err
@@ -118,12 +118,13 @@ func (c *command) writeDeposits(signed []deposits.Signed, outcome *report.Outcom
 				continue
 			}
 			for _, key := range newKeysIn(event.Entry) { // the first mandate counts, since one that exchanges a member may span orders
-				orders[key.ValidatorID] = cmp.Or(orders[key.ValidatorID], int(event.After.Records))
+				group := manifest.TryGroup(key.ValidatorID)
+				orders[group] = cmp.Or(orders[group], int(event.After.Records))
 			}
 		}
 	}
 	for i := range signed {
-		signed[i].Order = orders[signed[i].ValidatorID]
+		signed[i].Order = orders[manifest.TryGroup(signed[i].ValidatorID)]
 	}
 	return c.ledger.Write(signed, c.recipient(), outcome)
 }

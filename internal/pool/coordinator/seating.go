@@ -126,7 +126,7 @@ func (s *seatNotes) note(before planner.Pool, moves []mandate.Move) {
 		ordered[key.ValidatorID] = key.Members
 	}
 	for _, move := range moves {
-		id, v := move.ValidatorID, before.Log.Validator(move.ValidatorID)
+		id, v := move.ValidatorID, leadingIn(before.Log, move.ValidatorID)
 		if v != nil && survey.HasMandate(v) {
 			ordered[id] = v.Open.Members
 		}

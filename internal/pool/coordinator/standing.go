@@ -34,9 +34,9 @@ func (c *command) reviewOrders() error {
 			return err
 		case discard != nil:
 			orders.End(discard.at, order.ID)
-		case len(filter(order.Validators(), c.isMade)) == len(order.Validators()):
+		case len(filter(order.ValidatorIDs, c.isMade)) == len(order.ValidatorIDs):
 			orders.Forget(order.ID)
-		case slices.ContainsFunc(order.Validators(), c.isLacking): // so that the next command folds nothing
+		case slices.ContainsFunc(order.ValidatorIDs, c.isLacking): // so that the next command folds nothing
 			orders.Get(order.ID).Since = max(order.Since, c.FinalState().Time)
 		}
 	}
@@ -48,7 +48,7 @@ func (c *command) reviewOrders() error {
 
 // adoptOrders notes what v0.3.0 has left unfinished, and has surely not discarded: its plan, and keys that the log has open.
 func (c *command) adoptOrders(orders *folder.Orders) error {
-	err := c.folder.AdoptPlan(c.State().Time)
+	err := c.folder.AdoptPlan(c.State().Time, c.State().Records)
 	open := map[manifest.Digest][]manifest.Digest{}
 	for v := range c.State().Like(isUndealtByDelegate) {
 		if orders.For(v.ValidatorID) == nil && c.options.request == "" && c.mayMake(v) {
@@ -73,8 +73,8 @@ func (c *command) standingOrders() (ids []manifest.Digest, unlogged int, _ error
 	}
 	for _, order := range orders.Standing() {
 		ids = append(ids, order.ID)
-		for _, tries := range filter(order.Validators(), c.isLacking) {
-			lacking[tries[0]] = true
+		for _, id := range filter(order.ValidatorIDs, c.isLacking) {
+			lacking[id] = true
 		}
 	}
 	planID, err := c.folder.PlanID()
@@ -84,11 +84,8 @@ func (c *command) standingOrders() (ids []manifest.Digest, unlogged int, _ error
 	return ids, len(lacking), err
 }
 
-// isLacking and isMade take the ids of one validator.
-func (p *Pool) isLacking(ids []manifest.Digest) bool { return len(p.current(ids)) == 0 }
-
-func (p *Pool) isMade(ids []manifest.Digest) bool {
-	return slices.ContainsFunc(ids, func(id manifest.Digest) bool { return p.FinalState().Validator(id).Newest() != nil })
+func (p *Pool) isMade(validatorID manifest.Digest) bool {
+	return leadingIn(p.FinalState(), validatorID).Newest() != nil
 }
 
 // endOrders is the folder's part of a discard.
@@ -110,7 +107,7 @@ func (c *command) endOrders(ids []manifest.Digest) error {
 
 // discardOf returns the record by which any folder's discard has given up a validator of an order, or nil.
 func (c *command) discardOf(order folder.Order) (*drop, error) {
-	if c.State().Time <= order.Since || !slices.ContainsFunc(order.Validators(), c.isLacking) {
+	if c.State().Time <= order.Since || !slices.ContainsFunc(order.ValidatorIDs, c.isLacking) {
 		return nil, nil
 	}
 	mayDiscard := func(m *mandate.Mandate) bool { return len(m.Withdraw)+len(m.Cancel) > 0 }
@@ -136,7 +133,7 @@ func (c *command) standFor(r Request) error {
 	asked := cmp.Or(r.Asked, mandate.MomentOf(time.Now()))
 	order := folder.Order{
 		ID:           sha256.Sum256(fmt.Appendf(nil, "splitkey job %d %s", asked, r.Name)),
-		ValidatorIDs: slices.Concat(c.request.places...), Tries: mostTries, Since: asked,
+		ValidatorIDs: r.validatorIDs(c.State().Pool), Since: asked,
 	}
 	noted := orders.Get(order.ID)
 	switch {
@@ -157,9 +154,13 @@ func (c *command) standFor(r Request) error {
 func (c *command) areNamed(keys []mandate.NewKey) (bool, error) {
 	orders, err := c.folder.Orders()
 	return err != nil || slices.ContainsFunc(keys, func(key mandate.NewKey) bool {
-		order := orders.For(key.ValidatorID)
-		return order == nil || !order.Exchangeable
+		return c.leading(key.ValidatorID).Newest() == nil && isNamed(orders, key.ValidatorID)
 	}), err
+}
+
+func isNamed(orders *folder.Orders, validatorID manifest.Digest) bool {
+	order := orders.For(validatorID)
+	return order == nil || !order.Exchangeable
 }
 
 // leftOutOf returns the operators that a validator's plan has left out. reviewOrders says what is wrong with the book.
@@ -173,7 +174,7 @@ func (p *Pool) leftOutOf(validatorID manifest.Digest) []cluster.OperatorID {
 // dropPlanIfMade removes the stored plan once each of its keys is final.
 func (c *command) dropPlanIfMade(stored []mandate.NewKey) error {
 	if len(stored) == 0 || slices.ContainsFunc(stored, func(key mandate.NewKey) bool {
-		v := c.FinalState().Validator(key.ValidatorID)
+		v := leadingIn(c.FinalState(), key.ValidatorID)
 		return v.Newest() == nil && !c.isTakenByOthers(v)
 	}) {
 		return nil

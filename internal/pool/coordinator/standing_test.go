@@ -220,3 +220,34 @@ func TestNoBarOrReplacementSeatsAnOperatorThatThePlanLeavesOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAWhollyDroppedBatchOutlastsALaterPlan(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.delegate(delegation(9, 0))
+		w.ok(w.pool.Plan([][]id{four, four}, planner.ValidatorOptions{Batch: "a"}))
+		w.at("sending", 1, w.nodes[4].kill)
+		must(w.pool.Create(w.Context()))
+		must(w.planBatch("b", 1, 1, 2, 3, 5))
+		w.createBatch("b", 1)
+		w.reopen()
+		w.ok(w.pool.Bar(w.Context(), []id{4}))
+		w.sendGuardianAway()
+		w.createBatch("a", 2)
+		w.equal("deposits", len(w.deposits("pool")), 3)
+	})
+}
+
+func TestALostPlanRevivesNoDiscardedBatchOfItsName(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.delegate(delegation(9, 0))
+		w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{Batch: "a"}))
+		w.at("sending", 1, w.nodes[4].kill)
+		must(w.pool.Create(w.Context()))
+		w.reopen()
+		must(w.pool.Discard(w.Context()))
+		w.nodes[4].start()
+		w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{Batch: "a", Compounding: true}))
+		w.reopen(folder.StoreFile)
+		w.refused(`no batch "a" is planned`, lastError(w.pool.CreateBatch(w.Context(), "a")))
+	})
+}

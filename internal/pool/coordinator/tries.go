@@ -1,8 +1,7 @@
 package coordinator
 
 import (
-	"crypto/sha256"
-	"fmt"
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,72 +9,69 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-// The log lets a delegated key order a validator id only once, and withdraw nothing. So each place of a request has several
-// ids, its tries. If a member dies before the dealing, or no longer fits, the next try is ordered with other members.
+// The log lets a delegated key order a validator id only once, and withdraw nothing. So if a member dies before the dealing,
+// or no longer fits, another of the validator's tries is ordered with other members: see [manifest.TriesOf].
 //
-// Only the leading try is dealt or gets a deposit. That is the first that has a switch, and until then the last that was
-// ordered. A deposit needs its switch final, so every copy of the pool hands out the same one, whatever switch lands late.
+// Only the leading try is dealt or gets a deposit. That is the first that has a switch, and until then the guardian's, or
+// the last that was ordered. A deposit needs its switch final, so every copy of the pool hands out the same one, whatever
+// switch lands late.
 
-const (
-	mostTries = 3
-	// longestSilence is how long a member gets to come back, unless two epochs are shorter.
-	// A try spends the delegation, so no restart should cost one.
-	longestSilence = 5 * time.Minute
-)
+// longestSilence is how long a member gets to come back, unless two epochs are shorter.
+// A try spends the delegation, so no restart should cost one.
+const longestSilence = 5 * time.Minute
 
-// requestTries has the validator ids of a command's request.
-type requestTries struct {
-	places [][]manifest.Digest
-	rivals map[manifest.Digest][]manifest.Digest // all tries of each one's place
-}
-
-func (c *command) noteTries(r Request) {
-	pool := c.State().Pool
-	c.request = requestTries{rivals: map[manifest.Digest][]manifest.Digest{}}
-	for place := range r.Count {
-		tries := []manifest.Digest{sha256.Sum256(fmt.Appendf(nil, "splitkey request\x00%x %d %s", pool[:], place, r.Name))}
-		for try := 1; try < mostTries; try++ {
-			tries = append(tries, sha256.Sum256(fmt.Appendf(nil, "splitkey request, try %d\x00%x %d %s", try, pool[:], place, r.Name)))
+// leadingIn returns the leading try of the validator that has an id, or nil if a state has none of its tries.
+func leadingIn(state *poolstate.State, validatorID manifest.Digest) (leader *validator) {
+	for _, id := range manifest.TriesOf(validatorID) {
+		if v := state.Validator(id); v != nil && (leader == nil || outranks(v, leader)) {
+			leader = v
 		}
-		for _, id := range tries {
-			c.request.rivals[id] = tries
-		}
-		c.request.places = append(c.request.places, tries)
 	}
+	return leader
 }
 
-// isOutranked reports whether a validator is a try of the command's request, and not the leading one.
-func (c *command) isOutranked(v *validator) bool {
-	return slices.ContainsFunc(c.current(c.request.rivals[v.ValidatorID]), func(rival *validator) bool {
-		switch ours, theirs := v.Generation(0), rival.Generation(0); {
-		case rival.ValidatorID == v.ValidatorID:
-			return false
-		case (ours == nil) != (theirs == nil):
-			return ours == nil
-		case ours != nil && ours.Record != theirs.Record:
-			return theirs.Record < ours.Record
-		}
-		return rival.Position > v.Position
-	})
-}
-
-func (c *command) leadingTries() []*validator {
-	return slices.DeleteFunc(c.current(slices.Concat(c.request.places...)), c.isOutranked)
-}
-
-// orderStrandedAnew orders the next try of each place whose members cannot make its key. It orders nothing if the delegation
-// or the other operators have no room, and the dealing then names the member.
-func (c *command) orderStrandedAnew(r Request) error {
-	if c.sender.HasSent() {
-		return nil // it has just chosen members that answer
+func outranks(v, rival *validator) bool {
+	switch ours, theirs := v.Generation(0), rival.Generation(0); {
+	case (ours == nil) != (theirs == nil):
+		return ours != nil
+	case ours != nil && ours.Record != theirs.Record:
+		return ours.Record < theirs.Record
+	case v.ByDelegate() != rival.ByDelegate():
+		return rival.ByDelegate()
 	}
-	plan := func() ([]mandate.Order, error) { return c.planRequested(r, c.nextTries()) }
+	return v.Position > rival.Position
+}
+
+func (p *Pool) leading(validatorID manifest.Digest) *validator {
+	return leadingIn(p.State(), validatorID)
+}
+
+func (p *Pool) isOutranked(v *validator) bool {
+	return cmp.Or(p.leading(v.ValidatorID), v).ValidatorID != v.ValidatorID
+}
+
+func (p *Pool) isLacking(validatorID manifest.Digest) bool { return p.leading(validatorID) == nil }
+
+// leadingTries is current for the leading try of each id.
+func (p *Pool) leadingTries(validatorIDs []manifest.Digest) (validators []*validator) {
+	for _, id := range validatorIDs {
+		if v := p.leading(id); v != nil {
+			validators = append(validators, v)
+		}
+	}
+	return validators
+}
+
+// orderStrandedAnew orders the next try of each key whose members cannot make it. It orders nothing if the delegation or
+// the other operators have no room, and the dealing then names the member.
+func (c *command) orderStrandedAnew(mandated []manifest.Digest) error {
 	patience := min(longestSilence, 2*c.State().EpochLength())
 	for end := time.Now().Add(patience); ; clear(c.silent) {
-		if orders, err := plan(); err != nil || len(orders) == 0 {
-			return c.ctx.Err()
+		if orders, err := c.nextTries(mandated); err != nil || len(orders) == 0 {
+			return cmp.Or(c.ctx.Err(), err)
 		}
 		if time.Now().After(end) {
 			break
@@ -85,27 +81,72 @@ func (c *command) orderStrandedAnew(r Request) error {
 			return c.ctx.Err()
 		}
 	}
-	if err := c.sender.Refresh(c.ctx); err != nil {
-		return err
+	err := c.sender.Refresh(c.ctx)
+	for hasMore := true; hasMore && err == nil; {
+		err = c.notingSeats(c.order, func() ([]mandate.Order, error) {
+			orders, err := c.nextTries(mandated)
+			if hasMore = len(orders) > 1; err != nil || len(orders) == 0 {
+				return nil, err
+			}
+			return orders[:1], c.takeOver(orders[0].Create.Keys) // a delegated key signs one order at a time
+		})
 	}
-	return c.order(plan)
+	return err
 }
 
-// nextTries calls the members of the undealt leading tries, and returns an unused id for each that has a silent or unfit one.
-func (c *command) nextTries() (ids []manifest.Digest) {
-	undealt := filter(c.leadingTries(), c.mayMake)
+// nextTries calls the members of some mandated keys, and returns the orders that the delegation allows for those that are
+// undealt, and have a silent or unfit one.
+func (c *command) nextTries(mandated []manifest.Digest) ([]mandate.Order, error) {
+	d := c.usableDelegation()
+	undealt := filter(c.leadingTries(mandated), func(v *validator) bool {
+		return v.ByDelegate() && c.mayMake(v) && len(c.unusedTries(v.ValidatorID)) > 0
+	})
+	if d == nil || len(undealt) == 0 {
+		return nil, nil
+	}
+	book, err := c.folder.Orders()
+	if err != nil {
+		return nil, err
+	}
 	var committees [][]cluster.OperatorID
+	byNaming := map[bool][]*validator{}
 	for _, v := range undealt {
-		committees = append(committees, v.Open.Members)
+		named := c.options.request == "" && isNamed(book, v.ValidatorID)
+		committees, byNaming[named] = append(committees, v.Open.Members), append(byNaming[named], v)
 	}
 	c.callMembers(committees)
-	gate := c.planner().Gate()
-	for _, v := range undealt {
-		unused := filter(c.request.rivals[v.ValidatorID], func(id manifest.Digest) bool { return c.State().Validator(id) == nil })
-		hasSilent := slices.ContainsFunc(v.Open.Members, func(id cluster.OperatorID) bool { return c.silent[id] != nil })
-		if len(unused) > 0 && (hasSilent || gate.Fits(v, v.Open.Members) != nil) {
-			ids = append(ids, unused[0])
+	orders, err := c.linked(func() ([]mandate.Order, error) {
+		pool := c.planner().Only(d.Operators)
+		pool.Unread = true
+		return slices.Concat(pool.Reorder(byNaming[false], false), pool.Reorder(byNaming[true], true)), nil
+	})
+	for _, order := range orders {
+		for i, key := range order.Create.Keys {
+			order.Create.Keys[i].ValidatorID = c.unusedTries(key.ValidatorID)[0]
 		}
 	}
-	return ids
+	return filter(orders, func(order mandate.Order) bool {
+		_, refusal := c.State().DraftDelegated(time.Now(), d.Key.Ed25519, order)
+		return refusal == nil
+	}), err
+}
+
+func (p *Pool) unusedTries(validatorID manifest.Digest) []manifest.Digest {
+	return filter(manifest.TriesOf(validatorID), func(id manifest.Digest) bool { return p.State().Validator(id) == nil })
+}
+
+// takeOver gives some tries, before they are ordered, the customers of those that lead so far.
+func (c *command) takeOver(tries []mandate.NewKey) error {
+	book, err := c.Customers()
+	byCustomer := map[string][]manifest.Digest{}
+	for _, key := range tries {
+		name := book.Latest(c.leading(key.ValidatorID).ValidatorID)
+		byCustomer[name] = append(byCustomer[name], key.ValidatorID)
+	}
+	for name, ids := range byCustomer {
+		if err == nil {
+			err = c.noteCustomer(name, ids)
+		}
+	}
+	return err
 }

@@ -2,12 +2,12 @@ package coordinator_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
@@ -65,7 +65,6 @@ func TestAJobHandsOutOneDepositWhicheverTryIsMadeFirst(t *testing.T) {
 }
 
 func TestADelegatedPlanExchangesAMemberThatHasDied(t *testing.T) {
-	known.Bug(t, "P911", "1 of 1 validators are not done")
 	inWorld(t, 5, func(w *world) {
 		w.delegate(delegation(5, 0))
 		w.sendGuardianAway()
@@ -73,5 +72,73 @@ func TestADelegatedPlanExchangesAMemberThatHasDied(t *testing.T) {
 		w.at("dealing", 1, func() { w.nodes[w.theValidator().Open.Members[0]].kill() })
 		must(w.pool.Create(w.Context()))
 		w.done(w.pool.Create(w.Context()))
+	})
+}
+
+func TestADelegatedBatchKeepsItsSizeAndCustomerThroughAnExchange(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		w.delegate(delegation(9, 0))
+		w.sendGuardianAway()
+		options := planner.ValidatorOptions{Batch: "a", Customer: "ann"}
+		w.ok(w.leavingOut(6).Plan([][]id{four, {1, 2, 3, 5}}, options))
+		w.at("sending", 1, w.nodes[4].kill)
+		w.equal("made at first", must(w.pool.Create(w.Context())).Done, 1)
+		w.killedAt("dealing", 1, func(ctx context.Context) { _, _, _ = w.pool.CreateBatch(ctx, "a") })
+		w.sendGuardianAway()
+		for _, key := range w.createBatch("a", 2).Keys() {
+			c := w.certificateOf(key)
+			w.equal("members and customer", []any{c.Members.IDs(), must(w.pool.Customers()).Latest(c.ValidatorID)}, []any{[]id{1, 2, 3, 5}, "ann"})
+		}
+		w.nodes[4].start()
+		for _, lost := range [][]string{nil, {"pool.db", "orders.cbor"}} {
+			w.reopen(lost...)
+			w.done(w.pool.Resume(w.Context()))
+			batch, isNew, err := w.pool.PlanOnce(w.Context(), []int{4, 4}, nil, options)
+			w.equal("a repeat of the plan", []any{len(batch), isNew, err}, []any{2, false, nil})
+			w.equal("unmade validators, and ids", []int{w.status().Planned, w.pool.State().Count()}, []int{0, 3})
+		}
+		w.equal("discarded", must(w.pool.Discard(w.Context())), 1)
+		w.createBatch("a", 2)
+		w.equal("deposits", len(w.deposits("pool")), 2)
+	})
+}
+
+func TestADelegatedPlanExchangesNoNamedMemberAndNeverOverdraws(t *testing.T) {
+	for name, c := range map[string]struct {
+		named      []id
+		validators uint32
+	}{"named": {four, 9}, "spent": {nil, 1}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				w.delegate(delegation(c.validators, 0))
+				w.sendGuardianAway()
+				w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{Committee: c.named}))
+				w.at("sending", 1, w.nodes[4].kill)
+				for range 2 {
+					w.fails("op4", must(w.pool.Create(w.Context())))
+				}
+				w.equal("members", w.theValidator().Open.Members, four)
+			})
+		})
+	}
+}
+
+// The guardian's mandates do not go stale by a delegated key's.
+func TestALateDraftOfTheFirstTryGetsNoSecondDeposit(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.delegate(delegation(9, 0))
+		w.sendGuardianAway()
+		w.plan(four)
+		w.pool.ForGuardian = true
+		draft := w.signOffline(errorOf(w.pool.Create(w.Context())))
+		w.pool.ForGuardian = false
+		w.at("sending", 1, w.nodes[4].kill)
+		must(w.pool.Create(w.Context()))
+		w.done(w.pool.Create(w.Context()))
+		w.equal("the exchange is printed", slices.Contains(w.pool.Reseated(), "1 validators are ordered for op1, op2, op3, op5, in place of op1, op2, op3, op4"), true)
+		w.nodes[4].start()
+		w.ok(w.pool.Apply(w.Context(), draft))
+		w.done(w.pool.Resume(w.Context()))
+		w.equal("deposits", len(w.deposits("pool")), 1)
 	})
 }

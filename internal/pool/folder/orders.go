@@ -34,13 +34,9 @@ type Order struct {
 	Exchangeable bool                 `codec:"4,exchangeable"`  // no person has named its members
 	LeftOut      []cluster.OperatorID `codec:"5,left_out"`      // the operators that may take no member's place
 	Ended        mandate.Moment       `codec:"6,ended"`         // when it was given up, in Unix milliseconds, or zero
-	Tries        uint8                `codec:"7,tries"`         // how many of the ids in a row are one validator's, or zero for one
+	Tries        uint8                `codec:"7,tries"`         // zero: each id stands for all of its validator's tries
+	After        uint64               `codec:"100,after"`       // how many records the log had when it was planned: those are other orders'
 	Unknown      codec.Unknown
-}
-
-// Validators returns the ids of each of the order's validators. Any one of them will do.
-func (o Order) Validators() [][]manifest.Digest {
-	return slices.Collect(slices.Chunk(o.ValidatorIDs, max(int(o.Tries), 1)))
 }
 
 // Orders joins the two copies of the book. An end in either counts, so an old copy brings no order back.
@@ -129,11 +125,11 @@ func (o *Orders) For(validatorID manifest.Digest) *Order {
 		o.standing = map[manifest.Digest]*Order{}
 		for _, order := range o.Standing() {
 			for _, id := range order.ValidatorIDs {
-				o.standing[id] = &order
+				o.standing[manifest.TryGroup(id)] = &order
 			}
 		}
 	}
-	return o.standing[validatorID]
+	return o.standing[manifest.TryGroup(validatorID)]
 }
 
 // Save writes each copy that differs, and removes the stored plan if its order has ended.

@@ -100,12 +100,12 @@ func (f *Folder) SavePlan(create mandate.Create, order Order) error {
 
 // AdoptPlan gives the stored plan an order, if it has none, as v0.3.0's have not. The caller saves the orders.
 // A plan that the hot key has not signed gets none.
-func (f *Folder) AdoptPlan(since mandate.Moment) error {
+func (f *Folder) AdoptPlan(since mandate.Moment, records uint64) error {
 	stored, digest, err := f.storedPlan()
 	if stored == nil || !f.hasSigned(digest, stored.Signature) {
 		return err
 	}
-	order := Order{ID: digest, Since: since, Exchangeable: stored.Nonce == manifest.Digest{}}
+	order := Order{ID: digest, Since: since, After: records, Exchangeable: stored.Nonce == manifest.Digest{}}
 	for _, key := range stored.Order.Keys {
 		order.ValidatorIDs = append(order.ValidatorIDs, key.ValidatorID)
 	}

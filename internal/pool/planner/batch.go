@@ -18,9 +18,9 @@ func BatchID(pool manifest.Digest, name string, number int) manifest.Digest {
 	return withBatchMark(pool, name, sha256.Sum256(fmt.Appendf(nil, "splitkey batch %v %q %d", pool, name, number)))
 }
 
-// InBatch reports whether BatchID returns an id for some number.
+// InBatch reports whether BatchID returns an id, or another of its tries, for some number.
 func InBatch(pool manifest.Digest, name string, id manifest.Digest) bool {
-	return withBatchMark(pool, name, id) == id
+	return manifest.TryGroup(withBatchMark(pool, name, id)) == manifest.TryGroup(id)
 }
 
 // withBatchMark makes an id's second half a hash of its first half and of the batch.
