@@ -1656,3 +1656,11 @@ The same reader went through what had been weakened, or not read again, from `94
 |---|---|---|
 | The simulation's check `second-plan` | Looser, because [the rule has changed](../bugs/M15.md): the process that wrote a plan may give it a later slot with the same source, once its slot is truly over. Any other process must keep the version that it found | none yet |
 | `TestWalksOfSeven` | Stricter: the rules' walks also move plans | none yet |
+
+## With the fixes of P911 and P940
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestAThiefAndALiarSpoilNoValidatorsKey` | It no longer demands that the thief's erasure succeeds. It wants the key at all three honest members. It had wanted a command with no failure, but the command rightly names the fourth, which has destroyed its part | none yet |
+| `TestARenewedTargetPassesAStoppedSourceOn` | A refusal fails it, in place of a panic, so that a mutant can count as caught | none yet |
+| Mutants `api-repeat-makes-new-validators`, `ceremony-is-erased-beside-a-running-member` | Their lines have moved to other files | none yet |

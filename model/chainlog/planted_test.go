@@ -11,6 +11,14 @@ import (
 // planted names, for each control, the mutant that weakens the same rule in the code. `make mutants` shows that a test
 // catches each.
 var planted = map[string]string{
+	// The end of a ceremony.
+	"erasesUnreshared":  "pledge-is-erased-before-a-resharing",
+	"takesOneWord":      "pledge-takes-any-certificate-after-a-resharing",
+	"takesOnOldHead":    "pledge-goes-by-an-old-head",
+	"erasesBesideOne":   "pledge-is-erased-beside-one-holder",
+	"erasesUnanswered":  "pledge-is-erased-unanswered",
+	"erasesBesideTaker": "ceremony-is-erased-beside-a-running-member",
+
 	// One key's generations.
 	"hashOnly":        "record-has-only-a-hash",
 	"guardianVoids":   "fold-skips-a-withheld-body",
@@ -186,7 +194,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{world{}, imports{}, rivals{}, sightings{}, openings{}, successions{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, standings{}, lineages{}} {
+	for _, m := range []any{pledges{}, world{}, imports{}, rivals{}, sightings{}, openings{}, successions{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, standings{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

@@ -60,9 +60,11 @@ func izarAbandonCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "abandon 0xKEY...|--all",
 		Short: "End unfinished ceremonies, and erase the leaves that they have made",
-		Long:  "It needs no guardian, and never touches a key that is certified. A later ceremony begins from nothing.",
+		Long: `It never touches a key that is certified. A later ceremony begins from nothing.
+It needs no guardian, unless members have signed the certificate already. It then refreshes the validator first.`,
 	}
 	keys := validatorArgs(cmd)
+	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withNamedOrAll(cmd, *keys, func(ctx context.Context, p openPool, keys []tbls.PublicKey) error {
 			outcome, err := p.AbandonCeremonies(ctx, keys)

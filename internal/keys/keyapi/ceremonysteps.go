@@ -70,7 +70,9 @@ type CeremonyProgress struct {
 	Futile  uint32        `codec:"8,futile_meetings" json:"futile_meetings"` // those that have failed since
 	Pledged bool          `codec:"9,pledged" json:"-"`                       // it has signed a certificate
 	Problem string        `codec:"10,problem" json:"problem,omitempty"`      // the last failure, unless leaves are being made
-	Unknown codec.Unknown `json:"-"`
+	// NeedsResharing says that it has signed a certificate, and erases nothing while its generation is the newest.
+	NeedsResharing bool          `codec:"100,needs_resharing" json:"-"`
+	Unknown        codec.Unknown `json:"-"`
 }
 
 // CeremonyStanding is what a member has of a certified key. Each field is empty until the member has it.

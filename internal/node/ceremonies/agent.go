@@ -237,7 +237,7 @@ func (a *Agent) Adopt(pool manifest.Digest, c *izarkey.Certificate) error {
 		if _, err := j.member.Holding(c); err != nil || !j.isHalted() {
 			return err
 		}
-		return j.resume(c)
+		return j.adopt(c)
 	})
 }
 

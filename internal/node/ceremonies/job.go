@@ -54,6 +54,7 @@ func (j *job) progress() keyapi.CeremonyProgress {
 	if p.Stage != keyapi.StageLeaves && p.Stage != keyapi.StageCharter || p.Futile > 0 {
 		p.Problem = *j.problem.Load()
 	}
+	p.NeedsResharing = p.Pledged && !j.isOvertaken()
 	return p
 }
 
@@ -123,8 +124,8 @@ func (j *job) run(ctx context.Context, shown *izarkey.Certificate) {
 // isPointless reports whether to give the ceremony up. A pledged member's secrets may be those of a certified key.
 // It keeps them for as long as the generation is the newest, and for a while at least.
 func (j *job) isPointless() bool {
-	p, final := j.member.Progress(), j.Logs.Final(j.order.Pool)
-	overtaken, forgotten := final != nil && j.order.IsOvertaken(final), p.Stalled > forgottenAfter && j.Host.Placed()
+	p := j.member.Progress()
+	overtaken, forgotten := j.isOvertaken(), p.Stalled > forgottenAfter && j.Host.Placed()
 	if p.Pledged || j.held() != nil {
 		return overtaken && forgotten
 	}
@@ -155,6 +156,10 @@ func (j *job) certificate(ctx context.Context) (*izarkey.Certificate, error) {
 		if certificate := j.findCertificate(standings); certificate != nil {
 			return certificate, nil
 		}
+		isShown := slices.ContainsFunc(standings[:], func(s keyapi.CeremonyStanding) bool { return j.isOurs(s.Certificate) })
+		if isShown { // that member comes to no meeting
+			return nil, j.whyNotTaken()
+		}
 	}
 	log := j.Logs.Head(j.order.Pool)
 	if log == nil {
@@ -180,57 +185,23 @@ func (j *job) certificate(ctx context.Context) (*izarkey.Certificate, error) {
 	return j.member.Meet(ctx, venue)
 }
 
-// findCertificate returns our charter's certificate if another member shows it, or else nil.
-func (j *job) findCertificate(standings [txmss.Members]keyapi.CeremonyStanding) *izarkey.Certificate {
-	for _, standing := range standings {
-		if _, err := j.member.Holding(standing.Certificate); err == nil {
-			return standing.Certificate
-		}
-	}
-	return nil
-}
-
-// checkErasable takes up a halted ceremony again if its key exists. The pool checks that too, but its hot key may be stolen.
-func (j *job) checkErasable() error {
-	if !j.isHalted() {
-		return errors.New("the ceremony is not halted")
-	}
-	if !j.member.Progress().Pledged {
-		return nil
-	}
-	standings, allAnswered := j.askAll(j.running)
-	if certificate := j.findCertificate(standings); certificate != nil {
-		return cmp.Or(j.resume(certificate), errors.New("another member has its certified key"))
-	}
-	switch final := j.Logs.Final(j.order.Pool); {
-	case final != nil && j.order.IsOvertaken(final):
-	case !allAnswered:
-		return errors.New("we have signed its certificate, and a member that may have the key does not answer")
-	case slices.ContainsFunc(standings[:], func(s keyapi.CeremonyStanding) bool { return s.GoesOn && s.Certificate == nil }):
-		return errors.New("we have signed its certificate, and a member that is not halted may be about to store the key")
-	}
-	return nil
-}
-
 // askAll returns what each other member says of the key. It is zero for one that does not answer.
-func (j *job) askAll(ctx context.Context) (standings [txmss.Members]keyapi.CeremonyStanding, allAnswered bool) {
+func (j *job) askAll(ctx context.Context) (standings [txmss.Members]keyapi.CeremonyStanding, answered [txmss.Members]bool) {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
 	var calls sync.WaitGroup
-	var answers atomic.Int32
 	for _, seat := range j.otherSeats() {
 		calls.Go(func() {
 			if conn, err := j.dial(ctx, seat); err == nil {
 				context.AfterFunc(ctx, func() { _ = conn.Close() })
 				if result, err := keyapi.ShowIzarKey.AskOne(conn, j.order.Validator, answerTime); cmp.Or(err, result.Err()) == nil {
-					standings[seat] = result.Answer
-					answers.Add(1)
+					standings[seat], answered[seat] = result.Answer, true
 				}
 			}
 		})
 	}
 	calls.Wait()
-	return standings, answers.Load() == txmss.Members-1
+	return standings, answered
 }
 
 func (j *job) otherSeats() (seats []txmss.Seat) {

@@ -125,19 +125,40 @@ func (p *Pool) checkOutlastsFork(ctx context.Context, terms *mandate.Ceremony) e
 }
 
 // AbandonCeremonies has these validators' members erase their unfinished ceremonies. It never touches a certified key.
+// Members that have signed a certificate erase only after a resharing, so it refreshes such validators.
 func (p *Pool) AbandonCeremonies(ctx context.Context, keys []tbls.PublicKey) (*report.Outcome, error) {
+	outcome := new(report.Outcome)
+	pledged, err := p.abandon(ctx, keys, outcome)
+	if err != nil || len(pledged) == 0 {
+		return outcome, err
+	}
+	if refreshed, err := p.Refresh(ctx, pledged); err != nil || refreshed.Err() != nil {
+		return outcome, fmt.Errorf("the members of %d validators have signed a certificate, so those must be refreshed before "+
+			"this is run again: %w", len(pledged), cmp.Or(err, fmt.Errorf("%v", refreshed)))
+	}
+	pledged, err = p.abandon(ctx, pledged, outcome)
+	for range pledged {
+		outcome.Add(izarkeys.ErrPledged, nil, nil)
+	}
+	return outcome, err
+}
+
+// abandon returns the validators that need a resharing first, and adds the others to an outcome.
+func (p *Pool) abandon(ctx context.Context, keys []tbls.PublicKey, outcome *report.Outcome) (pledged []tbls.PublicKey, _ error) {
 	maker, validators, err := p.beginCeremonies(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
-	outcome := new(report.Outcome)
 	for i := 0; i < len(validators) && ctx.Err() == nil; i++ {
 		p.Progress("abandoning", i, len(validators))
-		if err := maker.Abandon(ctx, validators[i]); !errors.Is(err, izarkeys.ErrNoCeremony) {
+		switch err := maker.Abandon(ctx, validators[i]); {
+		case errors.Is(err, izarkeys.ErrPledged):
+			pledged = append(pledged, validators[i].PublicKey)
+		case !errors.Is(err, izarkeys.ErrNoCeremony):
 			outcome.Add(err, nil, nil)
 		}
 	}
-	return outcome, ctx.Err()
+	return pledged, ctx.Err()
 }
 
 func (p *Pool) beginCeremonies(ctx context.Context, keys []tbls.PublicKey) (none izarkeys.Pool, _ []*validator, _ error) {

@@ -251,6 +251,8 @@ func (m *maker) finish(k *making, certificate *izarkey.Certificate, holders []cl
 			lacking = append(lacking, m.Caller.Operators[member].Name)
 		}
 	}
+	halted := slices.DeleteFunc(slices.Clone(k.Members()), func(id cluster.OperatorID) bool { return k.progress[id].Stage != keyapi.StageHalted })
+	tell(m.conns, keyapi.AdoptCertificate, halted, *certificate) // one that refuses is named as lacking
 	mayCatchUp := len(k.progress) > 0 || k.checkAnswered(m.conns) != nil
 	switch {
 	case len(lacking) > 0 && mayCatchUp && k.certifiedFor.update(true) < patience:

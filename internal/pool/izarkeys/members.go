@@ -122,6 +122,10 @@ func (c *committee) certified() (certificate *izarkey.Certificate, holders []clu
 // ErrCertified says that a ceremony was not abandoned, since its key exists.
 var ErrCertified = errors.New("its key is certified, so the ceremony cannot be abandoned: `splitkey pool izar create` finishes it")
 
+// ErrPledged says that a ceremony can be abandoned only after a resharing.
+var ErrPledged = errors.New("members have signed its certificate, and erase it only after a resharing: " +
+	"run `splitkey pool izar abandon` with the guardian, or after `splitkey pool move`")
+
 // ErrNoCeremony says that there is nothing to abandon.
 var ErrNoCeremony = errors.New("no member has a ceremony of it")
 
@@ -150,7 +154,14 @@ func (p Pool) Abandon(ctx context.Context, v *poolstate.Validator) error {
 	if err := c.checkErasable(conns); err != nil {
 		return err
 	}
-	return firstOf(tell(conns, keyapi.EraseCeremony, slices.Collect(maps.Keys(c.progress)), v.PublicKey))
+	var unerased error
+	erasing := slices.Collect(maps.Keys(c.progress))
+	if slices.ContainsFunc(erasing, func(member cluster.OperatorID) bool { return c.progress[member].NeedsResharing }) {
+		// One on v0.3.0 would erase all the same.
+		erasing = slices.DeleteFunc(erasing, func(member cluster.OperatorID) bool { return c.progress[member].Pledged })
+		unerased = ErrPledged
+	}
+	return cmp.Or(firstOf(tell(conns, keyapi.EraseCeremony, erasing, v.PublicKey)), unerased)
 }
 
 func (c *committee) checkErasable(conns *calls.Conns) error {

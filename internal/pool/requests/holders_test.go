@@ -57,7 +57,10 @@ func TestARenewedTargetPassesAStoppedSourceOn(t *testing.T) {
 		r.validators[0].Customer, r.validators[1].Stopped, r.validators[2].Customer = "acme", true, "acme"
 		r.runTo(6.1)
 		c := r.read()
-		renewal := must(c.Consolidate(c.Stakes[0], c.Stakes[1]))
+		renewal, err := c.Consolidate(c.Stakes[0], c.Stakes[1])
+		if err != nil {
+			r.Fatal(err)
+		}
 		renewal.Value = leastFee
 		r.sendAll(append(renewal.First, renewal)...)
 		if ether := r.cross(); !slices.Equal(ether, []int{0, 0, 96}) {
