@@ -12,6 +12,6 @@ Case: queued-key-waits-for-migration
 
 **Fix.** A recent plan of any key now counts. That alone could slash, since a restored image soon adopts a healthy committee's plans: the model's control `restIsForgotten`. So a start that finds no recent plan marks each key that has none, in the store, and views never pass a marked key. This also ends the part of [S515](S515.md) in which such an image passed at its second start.
 
-**Cost.** The mark is an adopted plan of no generation, so the store's format is unchanged. A member that was once away for over two epochs needs 2f + 1 plans for the keys that were then queued. A restore under an earlier release, or of the vault alone, leaves no mark, and is now hidden by any key's plan.
+**Cost.** The mark is an adopted plan of no generation, so the store's format is unchanged. A member that was once away for over two epochs needs 2f + 1 plans for the keys that were then queued. A restore under an earlier release leaves no mark, and is now hidden by any key's plan: see S515.
 
 **Test.** `TestAQueuedKeyWithACommitteeOfItsOwnPassesOnADiskThatNeverRested`, `TestLaterPlansOfOtherKeysPassNoQueuedKeyOnADiskThatHasRested`, and the mutant `rest-is-forgotten`.

@@ -26,6 +26,7 @@ type oldPoolRules struct {
 	anyQueuedKey     bool // views pass a key that was never active, on any disk
 	restIsForgotten  bool // they pass it on a disk that has planned for other keys since it lay idle
 	passOutlastsHalt bool // a proven start keeps its pass by a plan from before a halt that it has read
+	limitOnlyInVault bool // the store does not note the handover of a key that was never active
 
 	// youngImages lifts an assumption: that no image from before a hidden move runs within idleEpochs of its last plan.
 	youngImages bool
@@ -37,6 +38,7 @@ type oldPoolSetting struct {
 	newSeats    bool // the members have just taken office, and have no plan yet
 	queued      bool // the key is not active yet, and the members plan for other keys
 	keepers     bool // a start may be proven, with any vault
+	oldVaults   bool // while the key is queued, a vault may go back without its store
 }
 
 const idleEpochs = 2
@@ -46,6 +48,7 @@ type oldDisk struct {
 	planned, voted            int
 	tookOffice, plannedOthers int
 	rested                    bool // a start has found no recent plan of any key
+	notedLimit                bool // in the store
 }
 
 type oldMember struct {
@@ -143,7 +146,8 @@ func (p *oldPool) step() {
 func (p *oldPool) move() {
 	p.moved, p.story = true, append(p.story, "the key moves")
 	for i := range p.f + 1 {
-		p.members[i].limited, p.members[i].revoked = true, p.epoch
+		m := &p.members[i]
+		m.limited, m.notedLimit, m.revoked = true, !p.limitOnlyInVault, p.epoch
 	}
 }
 
@@ -168,7 +172,10 @@ func (p *oldPool) restartWorker(m *oldMember) {
 
 func (p *oldPool) restore(m *oldMember) {
 	image := m.images[p.IntN(len(m.images))]
-	if max(image.planned, image.plannedOthers, image.tookOffice)+idleEpochs < p.epoch || p.opened || p.youngImages {
+	if p.oldVaults && m.planned == 0 && !p.opened && p.IntN(2) == 0 { // the vault alone
+		m.limited, m.restored = image.limited, true
+		p.restart(m)
+	} else if max(image.planned, image.plannedOthers, image.tookOffice)+idleEpochs < p.epoch || p.opened || p.youngImages {
 		m.oldDisk, m.restored, m.sawHalt = image, true, false
 		p.restart(m)
 	}
@@ -218,7 +225,7 @@ func (p *oldPool) mayPlan(m *oldMember) bool {
 }
 
 func (p *oldPool) showsUse(m *oldMember) bool {
-	if m.planned == 0 && (p.anyWatermark || p.queued && (!m.rested || p.anyQueuedKey)) {
+	if m.planned == 0 && (p.anyWatermark || p.queued && (!m.rested && !m.notedLimit || p.anyQueuedKey)) {
 		return true
 	}
 	return max(m.planned, m.tookOffice)+idleEpochs >= m.start
@@ -285,6 +292,8 @@ func TestNoMovedOrHaltedKeyOfAnOldPoolSignsAgain(t *testing.T) {
 		"a queued key":     {setting: oldPoolSetting{queued: true}},
 		"anyQueuedKey":     {rules: oldPoolRules{anyQueuedKey: true}, setting: oldPoolSetting{queued: true}},
 		"restIsForgotten":  {rules: oldPoolRules{restIsForgotten: true}, setting: oldPoolSetting{queued: true}},
+		"old vaults":       {setting: oldPoolSetting{queued: true, oldVaults: true}},
+		"limitOnlyInVault": {rules: oldPoolRules{limitOnlyInVault: true}, setting: oldPoolSetting{queued: true, oldVaults: true}},
 		"proven starts":    {setting: oldPoolSetting{keepers: true}},
 		"passOutlastsHalt": {rules: oldPoolRules{passOutlastsHalt: true}, setting: oldPoolSetting{keepers: true}},
 	} {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -35,6 +36,14 @@ func (g *Guard) NoteStart(start duty.Epoch) {
 		if !e.plan.written && !e.adopted.written && e.history.complete {
 			g.store.stageLocked(entry{validator: e.validator, adopted: restMark})
 		}
+	}
+}
+
+// NoteHandover takes the epoch from which a vault shows an earlier generation of a key as ended. If the key has no plan,
+// only its watermark can tell a later start that an older vault is back. The note is durable after the next Commit.
+func (s *Store) NoteHandover(validator tbls.PublicKey, end duty.Epoch) {
+	if stored := s.find(validator); !stored.plan.written && !stored.adopted.written && stored.history.complete {
+		s.Raise(validator, duty.Watermark{Target: end})
 	}
 }
 
@@ -71,10 +80,12 @@ func (g *Guard) plannedLately(v *cluster.Validator) bool {
 	return stored.plan.cleared && isRecent(stored.plan) || isRecent(stored.adopted)
 }
 
-// wasNeverActive reports whether a store that is older than the share has no plan for its key, and has never lain idle.
+// wasNeverActive reports whether a store that is older than the share has no plan for its key, has never lain idle, and
+// has seen no handover.
 func (g *Guard) wasNeverActive(v *cluster.Validator) bool {
 	stored := g.store.find(v.PublicKey)
-	return !stored.plan.written && !stored.adopted.written && stored.history.covers(v.Generation)
+	hasEnded := stored.watermark.Target > v.LowWatermark.Target
+	return !stored.plan.written && !stored.adopted.written && stored.history.covers(v.Generation) && !hasEnded
 }
 
 // mayBeHalted reports whether a migration may have halted a key unseen, and either our lease has ended, or the key has been
