@@ -8,6 +8,9 @@
 
 **Cause.** Before the migration, views pass a key only on a disk that shows recent work, and these disks have no plan at all.
 
-**Fix.** None is known. Such a store is the same as every image of it, so to pass it is the model's control `anyQueuedKey`, which slashes.
+**Fix.** None is safe. Such a store is the same as every image of it, so to pass it is the model's control `anyQueuedKey`, which slashes.
+
+**An attempt that failed.** A start left no mark in a store with no plan at all. The marked test then passed. But in `TestNoImageWithOnlyQueuedKeysBringsBackOneThatHasMoved`, restored members landed 3 votes in four epochs for a key that had moved. So we took that out.
+A sign of life in the store would not help: v0.2.0 writes none, and the start in question is the first after it.
 
 **Test.** `TestAQueuedKeyPassesAtAMemberWithNoActiveKey` is expected to fail.

@@ -15,6 +15,8 @@ The validators sign on, but upgraded members sign no exit, and only fellows or a
 **What is left, and why.** The signer of a takeover may have gone on with the dropped branch, with witnesses that the reader never knew. It can make those up alone, so the same record is false in one world and true in another.
 `TestSomeFalseOpeningsAreTrueOnesOfALogThatTheReaderCannotRuleOut` builds that record. A reader that passes over it can take a second opening, which is [S170](S170.md): the control `trustsOwnBranch`.
 
+[X1301](X1301.md) was a way round the fix, and is fixed. The same record keeps [S1300](S1300.md) open.
+
 **Cost.** None. A reader on v0.3.0 stays barred until it upgrades.
 
 **Tests.** `TestAFormerGuardianAloneCannotBarTheMigration` and `TestAnotherGuardiansTakeoverHelpsNoFormerOneToBarTheMigration`. Marked as expected to fail: `TestAFormerGuardianThatHasSignedATakeoverCannotBarTheMigration`.

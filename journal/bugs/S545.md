@@ -24,4 +24,4 @@ Holders that run v0.2.0 through a migration have the same cause: they never read
 
 **Cost.** None.
 
-**Test.** Marked as expected to fail: `TestScriptAPoolsImagesThatNobodyAnswersSignNothingOnceItMigrates`, which `make migration` runs. `TestWhatNoRuleOfTheMigrationCanTellApart` has the proof.
+**Test.** Marked as expected to fail: `TestScriptAPoolsImagesThatNobodyAnswersSignNothingOnceItMigrates` and `TestScriptAPoolsHoldersOnTheSecondReleaseStopAtAHaltOnceItMigrates`, which `make migration` runs. `TestWhatNoRuleOfTheMigrationCanTellApart` has the proof.

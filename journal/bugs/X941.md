@@ -16,5 +16,6 @@
 | A lineage carries each confirmation, with the witnesses' votes | The openings that v0.3.0 has written lack it. A reader that passes over those can take a second opening, which is [S170](S170.md) |
 | The reader's own witnesses must have signed the end | A true log can have changed its witnesses too, with the same result |
 | The reader goes by a cancellation | That has no entry, and may have come too late |
+| A later opening by the reader's own guardian overrules the named one's | Operators restored to between the naming and the confirmation then take a second opening from the replaced guardian: S170 again |
 
 **Test.** Marked as expected to fail: `TestAGuardianThatNeverTookOverCannotBarTheMigration`.

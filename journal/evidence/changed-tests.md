@@ -1606,6 +1606,7 @@ The announcement of an opening is gone: [S544](../bugs/S544.md). Second reader: 
 | `TestAHealthyPoolSignsThroughItsMigrationWithNoExecutionNodes` | **Weaker.** As `…BesideAMemberWithNoExecutionNode`, one member is dead and one lacks a node | With no node at all, it demanded what slashes in `TestLaterWitnessesWithNoExecutionNodeStopAtAnOpening` |
 | `TestNoOpeningIsSentThatTheWitnessesHaveNotNoted`, two controls of the model and their mutants | Deleted | No rule rests on an announcement. The control `assentsUnread` takes their place |
 | Three tests of `logkeeper/lease_test.go` | The opening lands, and two witnesses have nodes. `TestOnlyOverFObjectionsEndALeaseForGood` has the single objection and the lasting refusal | They announced it |
+| `TestAnUpgradedWitnessWithNoSeatPassesOldMembers`, which is marked | All eight operators run | With four away it would also demand [S1302](../bugs/S1302.md) |
 
 ## Checks that had stayed weaker at v0.3.0
 

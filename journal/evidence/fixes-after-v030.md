@@ -19,6 +19,7 @@
 
 - An idle committee of an unmigrated pool [waits for the migration](../decisions/before-the-migration.md). So does a new key whose members have no active one: [M1040](../bugs/M1040.md).
 - In such a pool, a member with no execution node stops unless it reaches f + 1 upgraded witnesses that have one: [S544](../bugs/S544.md).
+- With two operators away, an upgraded witness passes no member on v0.2.0: [S1302](../bugs/S1302.md).
 - A member that has not passed its start check signs no sync message or registration either: [W511](../bugs/W511.md).
 - Members that miss an import's check may need a node with old states, or a second import: [S961](../bugs/S961.md).
 - Nodes that differ load more states, and leave a gap in the books if those settle nothing: [W1120](../bugs/W1120.md), [P1460](../bugs/P1460.md).

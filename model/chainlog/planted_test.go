@@ -172,6 +172,7 @@ var planted = map[string]string{
 
 	"standsUnread": "standing-with-no-node",
 	"standsIdle":   "standing-from-an-old-disk",
+	"standsAlone":  "standing-beside-a-takeover",
 
 	"ownGuardianOnly":  "lineage-unread",
 	"anyLineage":       "lineage-left-out",

@@ -177,7 +177,7 @@ func TestLeases(t *testing.T) {
 }
 
 func TestStandings(t *testing.T) {
-	expectAll(t, oldMembersReturn, map[standings]string{{standsUnread: true}: noOverlap, {standsIdle: true}: noOverlap})
+	expectAll(t, oldMembersReturn, map[standings]string{{standsUnread: true}: noOverlap, {standsIdle: true}: noOverlap, {standsAlone: true}: noOverlap})
 }
 
 func TestLineages(t *testing.T) {

@@ -8,6 +8,7 @@ const oldMembersReturn = "goal: upgraded witnesses pass members on the old progr
 type standings struct {
 	standsUnread bool // a witness answers although it has not read the lane lately
 	standsIdle   bool // it answers although its disk has lain idle
+	standsAlone  bool // it answers although it has not heard the other operators
 }
 
 type standingState struct {
@@ -16,6 +17,8 @@ type standingState struct {
 	knowsOpening     bool
 	hasNode, isIdle  bool // the witnesses
 	hasLimit, passed bool // the first members
+	takenOver        bool // by other operators, unknown to the witnesses
+	othersAnswer     bool
 }
 
 func (standings) start() standingState { return standingState{} }
@@ -24,14 +27,17 @@ func (m standings) steps(s standingState, take func(standingState, label)) {
 	step := stepsFrom(s, take)
 	step(func(s *standingState) { s.hasNode = !s.hasNode }, "the witnesses' nodes go, or come back")
 	step(func(s *standingState) { s.opened, s.knowsOpening = true, true }, "the pool migrates")
-	step(func(s *standingState) { s.opened = true }, "v0.3.0 migrates the pool, and announces nothing")
+	step(func(s *standingState) { s.opened = true }, "the pool migrates, unknown to the witnesses")
+	step(func(s *standingState) { s.takenOver = true }, "other operators take the log over")
+	step(func(s *standingState) { s.othersAnswer = !s.othersAnswer }, "the other operators go, or come back")
 	step(func(s *standingState) { s.logged, s.knowsOpening, s.isIdle = false, false, true }, "the witnesses are restored")
 	step(func(s *standingState) { s.hasLimit, s.passed = false, false }, "the members are restored")
 	if !s.moved {
-		step(func(s *standingState) { s.moved, s.hasLimit, s.logged = true, true, !s.opened }, "the key moves")
+		step(func(s *standingState) { s.moved, s.hasLimit, s.logged = true, true, !s.opened && !s.takenOver }, "the key moves")
 	}
 	seesNoOpening := !s.knowsOpening && (s.hasNode && !s.opened || !s.hasNode && m.standsUnread)
-	if seesNoOpening && (!s.isIdle || m.standsIdle) {
+	seesNoTakeover := s.othersAnswer && !s.takenOver || !s.othersAnswer && m.standsAlone
+	if seesNoOpening && seesNoTakeover && (!s.isIdle || m.standsIdle) {
 		step(func(s *standingState) { s.passed = !s.logged }, "the witnesses give their standing")
 	}
 }

@@ -15,15 +15,15 @@ import (
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
-// queueImportedKey gives a member the store that it would have if that key had waited for its activation until now.
-func (h *history) queueImportedKey(name string) {
+// queueKeys gives a member the store that it would have if the imported key, or all, had awaited their activation until now.
+func (h *history) queueKeys(name string, all bool) {
 	dir, contents, chain := h.Path(name, operator.DataDir), h.vaultOf(name).Contents(), h.pool.State().Chain()
 	h.must(errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)))
 	owner := slashing.Owner{Network: contents.Record.Network.GenesisValidatorsRoot, Identity: contents.Record.Identity}
 	store := testpool.Must(slashing.Open(testpool.Must(disk.OS(dir)), owner))
 	for key, v := range contents.Validators {
 		seat := contents.Describe(v, v.Newest().Generation)
-		if store.NoteNewShare(key, seat.Generation); v.Newest().ValidatorID != manifest.ImportID(key) {
+		if store.NoteNewShare(key, seat.Generation); !all && v.Newest().ValidatorID != manifest.ImportID(key) {
 			slashing.NewGuard(store, chain).Adopt(&seat, slashing.Plan{Slot: chain.FirstSlot(h.Seen.Epoch), Source: h.Seen.Epoch - 1})
 		}
 	}
@@ -31,11 +31,11 @@ func (h *history) queueImportedKey(name string) {
 }
 
 // moveQueuedKey has v0.2.0 move a key that was never active. Only the first committee is to run.
-func moveQueuedKey(t *testing.T, restore func(*history)) {
+func moveQueuedKey(t *testing.T, allQueued bool, restore func(*history)) {
 	synctest.Test(t, func(t *testing.T) {
 		runUpgrade(t, 0, func(h *history) {
 			for _, name := range committees[0] {
-				h.queueImportedKey(name)
+				h.queueKeys(name, allQueued)
 			}
 			h.takeImages(committees[0]...)
 			log := h.oldLog()
@@ -46,7 +46,8 @@ func moveQueuedKey(t *testing.T, restore func(*history)) {
 			h.start(committees[0]...)
 			for i, votes := range h.votesIn(4) {
 				key := h.Seen.Validators[i].PublicKey
-				if hasMoved := log.state.Validators[manifest.ImportID(key)] != nil; hasMoved != (votes == 0) {
+				hasMoved := log.state.Validators[manifest.ImportID(key)] != nil
+				if hasMoved && votes > 0 || !hasMoved && !allQueued && votes == 0 {
 					h.Errorf("the former members have landed %d votes of a key that has moved: %v", votes, hasMoved)
 				}
 			}
@@ -56,7 +57,7 @@ func moveQueuedKey(t *testing.T, restore func(*history)) {
 
 func TestNoOldVaultBringsBackAKeyThatMovedWhileItWasQueued(t *testing.T) {
 	t.Parallel()
-	moveQueuedKey(t, func(h *history) {
+	moveQueuedKey(t, false, func(h *history) {
 		h.start(committees[0]...)
 		time.Sleep(4 * epoch)
 		h.stop(committees[0]...)
@@ -72,5 +73,14 @@ func TestNoOldVaultBringsBackAKeyThatMovedWhileItWasQueued(t *testing.T) {
 func TestNoRestoreUnderAnEarlierReleaseBringsBackAKeyThatMovedWhileItWasQueued(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "S515", "votes of a key that has moved: true")
-	moveQueuedKey(t, func(h *history) { h.restore(committees[0], true) })
+	moveQueuedKey(t, false, func(h *history) { h.restore(committees[0], true) })
+}
+
+func TestNoImageWithOnlyQueuedKeysBringsBackOneThatHasMoved(t *testing.T) {
+	t.Parallel()
+	moveQueuedKey(t, true, func(h *history) {
+		h.start(committees[0]...)
+		time.Sleep(4 * epoch)
+		h.restore(committees[0], true)
+	})
 }

@@ -50,6 +50,24 @@ func TestAnUpgradedWitnessPassesOldMembersOnlyWhileNoMoveCanBeHidden(t *testing.
 	})
 }
 
+func TestAWitnessThatMayHaveMissedATakeoverPassesNoOldMember(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		runUpgrade(t, 0, func(h *history) {
+			log := h.oldLog()
+			log.admitSecondCommittee()
+			h.setNodes(everybody, true, 0, 1)
+			for _, away := range []int{4, 2, 1, 3} {
+				h.start(everybody[:len(everybody)-away]...)
+				h.stop(everybody[len(everybody)-away:]...)
+				if time.Sleep(2 * epoch); h.standsFor("alice", log.state.Head()) != (away == 1) {
+					h.Errorf("with %d operators away, the witness gives its word: %v", away, away != 1)
+				}
+			}
+		})
+	})
+}
+
 func TestAnUpgradedWitnessWithNoSeatPassesOldMembers(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "M180", "a witness with no seat gives no word")
@@ -59,10 +77,33 @@ func TestAnUpgradedWitnessWithNoSeatPassesOldMembers(t *testing.T) {
 			log.admitSecondCommittee()
 			log.order(poollog.Order{Witnesses: h.idsOf(committees[1]...)})
 			log.saveAt(everybody...)
-			h.setNodes(committees[1], true, 0, 1)
-			h.start(committees[1]...)
+			h.setNodes(everybody, true, 0, 1)
+			h.start(everybody...)
 			if time.Sleep(2 * epoch); !h.standsFor("frank", log.state.Head()) {
 				h.Error("a witness with no seat gives no word")
+			}
+		})
+	})
+}
+
+// These have the disks of the last test's witnesses, and hear the same.
+func TestRestoredWitnessesWithNoSeatPassNoOldMember(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		runUpgrade(t, 0, func(h *history) {
+			log := h.oldLog()
+			log.admitSecondCommittee()
+			log.order(poollog.Order{Witnesses: h.idsOf(committees[1]...)})
+			log.saveAt(everybody...)
+			h.takeImages(everybody...)
+			beforeMove := log.state.Head()
+			log.moveImportedKey()
+			time.Sleep(4 * epoch)
+			h.restore(everybody, true)
+			h.setNodes(everybody, true, 0, 1)
+			h.start(everybody...)
+			if time.Sleep(2 * epoch); h.standsFor("frank", beforeMove) {
+				h.Error("a witness stands for a log that lacks a move")
 			}
 		})
 	})

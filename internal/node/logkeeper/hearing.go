@@ -130,7 +130,7 @@ func (p *pool) hear(
 	return heard, others, nil
 }
 
-// askOf returns an operator's account, of either release.
+// askOf returns an operator's account, of either release. If ours is nil, it fetches no entry.
 func (p *pool) askOf(ctx context.Context, r *readings, operator manifest.OperatorRecord, ours func() []poollog.Decided) account {
 	a := account{from: operator.Member()}
 	if operator.Identity == p.keeper.Self.Identity {
@@ -148,7 +148,7 @@ func (p *pool) askOf(ctx context.Context, r *readings, operator manifest.Operato
 	if a.Ending, a.err = keyapi.AskEnding(conn, welcome, CallTime); a.err != nil {
 		return a
 	}
-	if p.oldEnd != (manifest.Digest{}) || a.Head.AheadOf(r.old.head) {
+	if ours != nil && (p.oldEnd != manifest.Digest{} || a.Head.AheadOf(r.old.head)) {
 		entries, _ := keyapi.FetchOldLog(conn, p.definition, ours(), CallTime) // a part may do
 		a.further = p.ifFurther(r, entries)
 	}

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/keys/mandatefile"
+	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/released"
+)
+
+// The halts are written into the draft. With --accept they would take a partition between the pool and those holders.
+func TestScriptAPoolsHoldersOnTheSecondReleaseStopAtAHaltOnceItMigrates(t *testing.T) {
+	if !*longMigration {
+		t.Skip("skipped: `make migration` runs this")
+	}
+	known.Bug(t, "S545", "the halted key "+importedKey+" still attests")
+	second := released.Commits[1]
+	f, ports := newFleet(t, second), must(machine.ReservePorts(2))
+	t.Cleanup(ports.Close)
+	for i, name := range []string{"frank", "grace"} {
+		f.do(second, "splitkey", "init", "--dir", name, "--name", name, "--address", ports.Addresses[i],
+			"--beacon", "http://"+f.address, "--capacity", "1000", "--label", "provider="+name)
+		f.ok(disk.Save(f.path(name, "password"), []byte(stagePassword)))
+		f.do(second, "splitkey", "serve", "--dir", name, "tidewell/definition.json")
+		f.start(second, name)
+	}
+	f.guarded(second, "add", "frank/record.json", "grace/record.json")
+	f.guarded(second, "move", importedKey, "--to", "alice,erin,frank,grace")
+	f.follow(prepareStep)
+	f.upgrade("alice", "bob", "carol", "dave")
+
+	if out, err := f.try(thisRelease, "splitkey", "pool", "migrate", "--dir", "tidewell", "--draft", "opening.json"); err == nil {
+		f.Fatalf("it has migrated with no guardian:\n%s", out)
+	}
+	draft := must(mandatefile.Load(f.path("opening.json")))
+	for position := range f.overview().Validators {
+		draft.Mandates[0].OpenLane.Halted = append(draft.Mandates[0].OpenLane.Halted, uint32(position))
+	}
+	f.ok(disk.Save(f.path("opening.json"), draft.Text()))
+	f.do(thisRelease, slices.Concat([]string{"splitkey", "pool", "sign", "opening.json", "--yes"}, guardianFlags)...)
+	f.pool(thisRelease, "apply", "opening.json")
+
+	halted := f.overview().Epoch
+	f.eventually("five epochs have passed", func() bool { return f.overview().Epoch > halted+5 })
+	for _, v := range f.overview().Validators {
+		if v.LastAttested > halted+2 {
+			t.Errorf("the halted key %v still attests", v.PublicKey)
+		}
+	}
+}

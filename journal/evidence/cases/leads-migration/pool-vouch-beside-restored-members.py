@@ -1,0 +1,21 @@
+"""After a move, three former members return from old disks, with a node that finalises nothing since then. The guardian gives `pool vouch`."""
+from lib import *
+def check(w):
+    w.found(NEW, FIRST + SECOND)
+    keys = w.create(NEW, FIRST)
+    w.await_votes(keys)
+    w.take_images(NEW, FIRST)
+    node = Node(w)
+    node.late, node.final_at = True, hex(w.height())
+    w.move(NEW, keys, SECOND)
+    w.stop(FIRST)
+    w.restore(FIRST[:3])
+    w.stop(SECOND)
+    since = w.epoch()
+    w.start(NEW, FIRST[:3], "--beacon", node.url, "--execution", node.url)
+    w.wait_epochs(2)
+    say(w.pool(NEW, "vouch", "--yes", must=False).stdout)
+    w.wait_epochs(6)
+    say(w.status("alice"))
+    return int(bool(w.voted_after(since)))
+main(check)

@@ -1,0 +1,1 @@
+A takeover drops an import of v0.2.0, and the keys go to other members. The first ones return, and the pool migrates.
