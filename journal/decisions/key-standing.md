@@ -18,6 +18,6 @@
 | `izar plan` | chooses no such target, but keeps one whose key is made or begun | makes it a source |
 | `izar check` | fails | fails |
 | `izar create` | goes on: the ceremony needs all four members anyway | refuses |
-| `top-up` | goes on: a threshold must sign it anyway | refuses, unless the validator needs it to become active and exit |
+| `top-up` | goes on: a threshold must sign it anyway | refuses, also for the key that its stake is registered to go under, unless the validator needs it to become active and exit |
 
 `Unseen` never drops a key from the plan, since an hour's outage would then cost each member 290 GB. A refusal takes the word of over f members, so no liar can bar a key.

@@ -5,17 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/requests"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -102,10 +106,57 @@ func (c *command) chooseTopUps(keys []tbls.PublicKey, gwei uint64) (*deposits.To
 		}
 	}
 	surveyed, err := c.surveyed(validators)
+	if err == nil {
+		err = c.checkSignUnderIzar(validators, onChain)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return deposits.ChooseTopUps(c.folder, surveyed, onChain, gwei)
+}
+
+// checkSignUnderIzar fails if the fork would put some validator's stake under a leanXMSS key of the pool that cannot sign.
+func (c *command) checkSignUnderIzar(validators []*validator, onChain map[tbls.PublicKey]beacon.ValidatorState) error {
+	chain, err := c.Chain(c.ctx)
+	if err != nil || c.State().EpochAt(time.Now()) < requests.ForkEpoch(chain, duty.Heze) {
+		return err
+	}
+	staking, err := c.ConfirmedStaking(c.ctx)
+	if err != nil {
+		return err
+	}
+	then := requests.Chain{Epoch: c.State().EpochAt(time.Now()), Izar: requests.ForkEpoch(chain, duty.Izar)}
+	barred := map[tbls.PublicKey]error{}
+	for _, v := range staking {
+		if standing := then.StandingAtFork(v.Evidence); v.Renewal != nil && standing.IsBarred() {
+			barred[v.Key] = standing.Err()
+		}
+	}
+	if len(barred) == 0 {
+		return nil
+	}
+	registrations, unread := c.Beacon.PQRegistrations(c.ctx)
+	states, err := c.OnChain(c.ctx, slices.Collect(maps.Keys(barred)))
+	if err = cmp.Or(unread, err); err != nil {
+		return fmt.Errorf("a leanXMSS key of the pool cannot sign, and we cannot tell whose stake Izar would put under it: %w", err)
+	}
+	targetOf, whyNot := map[duty.ValidatorIndex]duty.ValidatorIndex{}, map[duty.ValidatorIndex]error{}
+	for _, r := range registrations {
+		targetOf[r.Validator] = r.Target
+	}
+	for key, state := range states {
+		if target, isRegistered := targetOf[state.Index]; isRegistered && target == state.Index && !state.Status.Leaving() {
+			whyNot[target] = barred[key]
+		}
+	}
+	for _, v := range validators {
+		state := onChain[v.PublicKey]
+		if target, isRegistered := targetOf[state.Index]; isRegistered && state.Status.Staked() && whyNot[target] != nil {
+			return fmt.Errorf("validator %v: Izar would put its stake under the key of validator %d, and %w; no deposit was written. "+
+				"See `splitkey pool izar check`", v.PublicKey, target, whyNot[target])
+		}
+	}
+	return nil
 }
 
 // Freeing is what Free has done.

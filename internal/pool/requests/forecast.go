@@ -205,7 +205,7 @@ func (u *upgrade) room(target *Stake) uint64 {
 }
 
 func (u *upgrade) fate(s *Stake) Fate {
-	switch r, standing := u.registered[s.Index], u.standingAtFork(s); {
+	switch r, standing := u.registered[s.Index], u.StandingAtFork(s.Evidence); {
 	case u.isPendingAtFork(s) && !u.isTarget(s.into):
 		return Dropped
 	case s.Status.Leaving() && s.hasAddress():

@@ -132,7 +132,7 @@ func (c *Chain) withKeysRegistered(capEther uint16) *Chain {
 	then.FinalSlot = math.MaxUint64
 	then.Registrations = slices.DeleteFunc(slices.Clone(c.Registrations), func(r beacon.PQRegistration) bool {
 		s := c.stake(r.Validator)
-		return c.hasLiveKey(s) || (c.standingAtFork(s).IsBarred() || c.stoppedKeys[r.Key]) && r.Target == r.Validator
+		return c.hasLiveKey(s) || (c.StandingAtFork(s.Evidence).IsBarred() || c.stoppedKeys[r.Key]) && r.Target == r.Validator
 	})
 	for _, s := range c.Stakes {
 		if c.hasLiveKey(s) {
@@ -188,7 +188,7 @@ const noTarget = "its withdrawal address and customer have no active validator o
 	"and has room for it: see `splitkey pool status` and `splitkey pool resize`"
 
 func (p *planning) canBeTarget(s *Stake) bool {
-	return len(s.Members) == txmss.Members && s.Status.Active() && p.now.standingAtFork(s) == survey.Signs
+	return len(s.Members) == txmss.Members && s.Status.Active() && p.now.StandingAtFork(s.Evidence) == survey.Signs
 }
 
 func (t *Target) add(source *Stake) {
@@ -197,7 +197,7 @@ func (t *Target) add(source *Stake) {
 
 // newTarget gives no room to a validator that is not active yet, since the chain would ignore its sources.
 func (p *planning) newTarget(s *Stake) *Target {
-	t := &Target{Stake: s, PlannedGwei: s.weight(), isUnseen: p.now.standingAtFork(s) == survey.Unseen}
+	t := &Target{Stake: s, PlannedGwei: s.weight(), isUnseen: p.now.StandingAtFork(s.Evidence) == survey.Unseen}
 	if capGwei := uint64(p.CapEther) * deposit.GweiPerEther; s.Status.Active() {
 		t.roomGwei = capGwei - min(capGwei, s.weight()+s.LeavingGwei+p.then.filledGwei[s.Index])
 	}
@@ -213,7 +213,7 @@ func (p *planning) newTarget(s *Stake) *Target {
 func (p *planning) keep(stakes []*Stake) (targets []*Target, free []*Stake) {
 	byIndex := map[duty.ValidatorIndex]*Target{}
 	for _, s := range stakes {
-		if (s.XMSS != nil || s.XMSSBegun) && !p.now.standingAtFork(s).IsBarred() || s.awaitsAtFork && p.canBeTarget(s) {
+		if (s.XMSS != nil || s.XMSSBegun) && !p.now.StandingAtFork(s.Evidence).IsBarred() || s.awaitsAtFork && p.canBeTarget(s) {
 			byIndex[s.Index] = p.newTarget(s)
 			targets = append(targets, byIndex[s.Index])
 		}

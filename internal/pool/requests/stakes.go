@@ -185,8 +185,8 @@ func (c *Chain) readStakes(ctx context.Context, node *beacon.Client, validators 
 	return err
 }
 
-// standingAtFork returns a validator's standing once Izar has come. A fork with no date may come at once.
-func (c *Chain) standingAtFork(s *Stake) survey.Standing {
+// StandingAtFork returns a validator's standing once Izar has come. A fork with no date may come at once.
+func (c *Chain) StandingAtFork(s survey.Evidence) survey.Standing {
 	if c.Izar == Undated {
 		return s.Standing(c.Epoch, true)
 	}
@@ -199,7 +199,9 @@ func (c *Chain) isPendingAtFork(s *Stake) bool {
 }
 
 // hasLiveKey reports whether a validator has a leanXMSS key that may sign at the fork. It can get no second one.
-func (c *Chain) hasLiveKey(s *Stake) bool { return s.XMSS != nil && !c.standingAtFork(s).IsBarred() }
+func (c *Chain) hasLiveKey(s *Stake) bool {
+	return s.XMSS != nil && !c.StandingAtFork(s.Evidence).IsBarred()
+}
 
 // Stranded returns the stopped validators that Izar would put, or has put, under the key that their members gave up.
 func (c *Chain) Stranded() []*Stake {
