@@ -69,7 +69,7 @@ const (
 type ValidatorSummary struct {
 	PublicKey  tbls.PublicKey       `json:"pubkey"`
 	Generation uint32               `json:"generation"`
-	FromEpoch  duty.Epoch           `json:"from_epoch"`
+	FromEpoch  duty.Epoch           `json:"from_epoch"` // the first in which its present members may attest
 	Members    []cluster.OperatorID `json:"members"`
 	Needs      string               `json:"needs,omitempty"`
 	Sharing    manifest.Digest      `json:"-"`

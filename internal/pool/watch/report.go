@@ -110,10 +110,12 @@ type Validator struct {
 	Vote       Vote                 `json:"vote,omitempty"` // in the report's VotesEpoch
 	Signing    Signing              `json:"signing"`
 	Generation uint32               `json:"generation"`
-	FromEpoch  duty.Epoch           `json:"from_epoch"`
-	Ready      int                  `json:"members_ready"`
-	Members    []Member             `json:"members"`
-	Causes     []Cause              `json:"causes,omitempty"` // of the findings that count this validator
+	// FromEpoch is the first in which its present members may attest: after its handover, or after its import's check and
+	// the latest history that was imported. It is 0 for a key that the pool has made and never reshared.
+	FromEpoch duty.Epoch `json:"from_epoch"`
+	Ready     int        `json:"members_ready"`
+	Members   []Member   `json:"members"`
+	Causes    []Cause    `json:"causes,omitempty"` // of the findings that count this validator
 }
 
 // Member is how one member of a committee stands.
