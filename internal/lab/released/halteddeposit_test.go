@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +19,8 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/requests"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 // unfunded is a beacon node on whose chain no deposit was sent.
@@ -62,6 +65,35 @@ func TestAHaltedKeyGetsNoDeposit(t *testing.T) {
 		has := func(key tbls.PublicKey) bool { return strings.Contains(string(written), hex.EncodeToString(key[:])) }
 		if has(halted) || !has(sound) {
 			r.Errorf("the halted key has a deposit: %v; a sound one has: %v", has(halted), has(sound))
+		}
+	})
+}
+
+func TestNoCommandCountsOnAHaltedKey(t *testing.T) {
+	t.Parallel()
+	revive(t, released.Commits[1], func(r *revival) {
+		r.haltAndStop()
+		defer r.startForAWhile(released.Operators...)()
+		time.Sleep(2 * epoch)
+		halted, node := r.Seen.Validators[0].PublicKey, r.pool.Beacon.(*beacon.Client)
+		roster, err := watch.ReadRoster(r.ctx, r.pool)
+		r.must(err)
+		status, err := watch.Look(r.ctx, roster, node, time.Second)
+		r.must(err)
+		if worst := status.Validators[0]; worst.PublicKey != halted || worst.Signing != watch.Stopped || status.Signing[watch.Stopped] != 1 {
+			r.Errorf("the status has %+v", status.Validators)
+		}
+
+		validators, err := r.pool.ConfirmedStaking(r.ctx)
+		r.must(err)
+		stakes, err := requests.Read(r.ctx, node, validators)
+		r.must(err)
+		at := slices.IndexFunc(stakes.Stakes, func(s *requests.Stake) bool { return s.Key == halted })
+		if _, err := stakes.Consolidate(stakes.Stakes[(at+1)%len(stakes.Stakes)], stakes.Stakes[at]); !errors.Is(err, poolstate.ErrHalted) {
+			r.Errorf("a consolidation gives %v", err)
+		}
+		if targets := stakes.Plan(requests.LeastCap).Keyless(); len(targets) == 0 || slices.Contains(targets, halted) {
+			r.Errorf("Izar's plan chooses %v", targets)
 		}
 	})
 }

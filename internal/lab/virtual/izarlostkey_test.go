@@ -8,6 +8,8 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/izarkeys"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 func TestALostIzarKeyHoldsUpNoMove(t *testing.T) {
@@ -52,6 +54,36 @@ func TestTheLostIzarKeyOfAnExitedValidatorTroublesNobody(t *testing.T) {
 		n.RunTo(68)
 		if troubles := n.Operator(1).Status().IzarKeys; len(troubles) > 0 {
 			n.T.Errorf("after the exit, the status has %+v", troubles)
+		}
+	})
+}
+
+func TestTheLostIzarKeyOfASourceTroublesNobodyAsTheForkNears(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, threeBeforeIzar(24, 84), func(n *virtual.Network) {
+		n.RunTo(1)
+		c := &crossingPool{Network: n, capEther: 96, keys: n.Pool.Keys()}
+		c.prepare()
+		lost := must(izarkeys.Load(n.Pool.Dir))[0]
+		must(0, os.Remove(lost.TablePath(n.Pool.Dir)))
+		for _, o := range n.Operators() {
+			must(0, os.Remove(lost.TablePath(o.Dir)))
+		}
+		runEpochs(n, 1)
+		if finding, _ := poolsFinding(n, "izar_key_lost"); finding.Validators != 3 {
+			n.T.Errorf("a lost target with two sources gives %+v", finding)
+		}
+		expectPoolsCases(n, "izar_unread", 0)
+
+		c.prepare()
+		n.RunTo(58)
+		expectIzarConcern(n, 1, "izar_key_lacking")
+		n.RunTo(78)
+		if status := poolStatus(n); status.Verdict != watch.VerdictWell {
+			n.T.Errorf("with another target, the findings are %+v", status.Findings)
+		}
+		if advice := must(n.Operator(1).Monitor().CanStop(n.T.Context(), time.Second)); !advice.CanStop {
+			n.T.Errorf("%+v", advice)
 		}
 	})
 }

@@ -4,13 +4,17 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/izar"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/keymanager"
 )
 
 // registrationEpochs is the mean time between two looks at the registrations: 7 hours on Ethereum. Each look has the node
@@ -20,15 +24,54 @@ const registrationEpochs = 64
 // watchRegistrations compares what the chain has registered for Izar with the leanXMSS keys that we hold.
 // The proof of possession does not cover the VRF root, and the withdrawal address can register any key.
 func (o *operator) watchRegistrations(ctx context.Context, pace time.Duration) {
-	for o.driver.Chain() == nil {
-		if !wait.Sleep(ctx, pace) {
-			return
-		}
+	chain := o.awaitChain(ctx, pace)
+	if chain == nil {
+		return
 	}
-	chain := o.driver.Chain()
 	mean := registrationEpochs * time.Duration(chain.SlotsPerEpoch) * chain.SlotLength
 	for wait.Sleep(ctx, mean/2+rand.N(mean)) {
 		o.misregistered.Store(new(o.findMisregistered(ctx, chain)))
+	}
+}
+
+// awaitChain returns nil if ctx ends first.
+func (o *operator) awaitChain(ctx context.Context, pace time.Duration) *duty.Chain {
+	for o.driver.Chain() == nil {
+		if !wait.Sleep(ctx, pace) {
+			return nil
+		}
+	}
+	return o.driver.Chain()
+}
+
+// watchSources looks once more at the registrations if we lack a key as Izar nears. Our peers may not stop while we lack
+// one that must sign, but a lost key stays lost after the pool has made its validator a source.
+func (o *operator) watchSources(ctx context.Context, pace time.Duration) {
+	chain, hasLooked := o.awaitChain(ctx, pace), false
+	for chain != nil && wait.Sleep(ctx, time.Duration(chain.SlotsPerEpoch)*chain.SlotLength) {
+		slot, _ := chain.SlotAt(o.seams.Now())
+		epoch := chain.EpochOf(slot)
+		if chain.RulesIn(epoch).HashBased || !chain.RulesIn(epoch+txmss.PeriodEpochs+1).HashBased {
+			o.izarSources.Clear() // once the fork has come, the chain shows who has exited
+			hasLooked = false
+			continue
+		}
+		if hasLooked || !slices.ContainsFunc(o.izarTroubles(manifest.Digest{}), keymanager.IzarTrouble.IsOurLack) {
+			continue
+		}
+		all, err := o.node.PQRegistrations(ctx)
+		if hasLooked = true; err != nil {
+			o.log.Warn("we cannot tell whether Izar needs the leanXMSS keys that we lack", "error", err)
+		}
+		ours := map[duty.ValidatorIndex]bool{}
+		for _, v := range o.shareDB.Contents().Validators {
+			ours[v.Index] = true
+		}
+		for _, r := range all {
+			if ours[r.Validator] && r.Target != r.Validator {
+				o.izarSources.Store(r.Validator, true)
+			}
+		}
 	}
 }
 

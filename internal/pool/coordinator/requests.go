@@ -88,7 +88,9 @@ func (p *Pool) staking(
 	for i, v := range counted {
 		all[i] = requests.Validator{Key: v.PublicKey, Members: v.Members(), Evidence: survey.EvidenceOf(v, seats[v.PublicKey])}
 		all[i].Customer, all[i].CustomerUnread = book.Latest(v.ValidatorID), noBook
-		all[i].CustomerFrom = lastTerm(book, v.ValidatorID).From
+		if terms := book.Terms(v.ValidatorID); len(terms) > 0 {
+			all[i].Sellers, all[i].CustomerFrom = terms[:len(terms)-1], terms[len(terms)-1].From
+		}
 		if err := p.addIzarKey(&all[i], v, keys[v.PublicKey], custodies[v.PublicKey]); err != nil {
 			return nil, err
 		}

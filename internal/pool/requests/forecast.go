@@ -248,7 +248,7 @@ func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 		return TargetUnfit
 	case u.stoppedKeys[u.registered[r.Target].Key], isOurs && (!u.hasLiveKey(target) || target.XMSS.Key != u.registered[r.Target].Key):
 		return TargetUnsigned
-	case isOurs && find(u.Stakes, s.Index) != nil && target.Customer != s.Customer:
+	case isOurs && find(u.Stakes, s.Index) != nil && u.customersFromFork(target) != u.customersFromFork(s):
 		return OtherCustomer
 	case u.leftOver[s.Index]:
 		return NoRoom

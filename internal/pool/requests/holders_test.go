@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 )
 
 func TestNoStakeGoesToAnotherCustomer(t *testing.T) {
@@ -67,4 +69,18 @@ func TestARenewedTargetPassesAStoppedSourceOn(t *testing.T) {
 			r.Errorf("after the fork: %v", ether)
 		}
 	})
+}
+
+func TestASaleThatBeginsAfterTheForkKeepsTheSellersStakeApart(t *testing.T) {
+	for from, want := range map[duty.Epoch]Fate{100: Consolidated, 101: OtherCustomer} {
+		c := registered(MostCap, 32, 32, 32)
+		for i, s := range c.Stakes {
+			if s.Customer = "buyer"; i > 0 {
+				s.CustomerFrom, s.Sellers = from, []customers.Term{{Name: fmt.Sprint("founder ", i)}, {From: 50, Name: "seller"}}
+			}
+		}
+		if fate, targets := c.Forecast(MostCap).Validators[1].Fate, len(c.Plan(MostCap).Targets); fate != want || targets != int(from)-99 {
+			t.Errorf("with a sale from epoch %d a source is %s, and the plan has %d targets", from, fate, targets)
+		}
+	}
 }

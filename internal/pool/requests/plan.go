@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -92,6 +93,16 @@ type holder struct {
 	customer string
 }
 
+// customersFromFork is equal for two validators whose income goes to the same customer in each epoch under Izar.
+func (c *Chain) customersFromFork(s *Stake) string {
+	terms := append(slices.Clone(s.Sellers), customers.Term{From: s.CustomerFrom, Name: s.Customer})
+	for len(terms) > 1 && terms[1].From <= c.Izar {
+		terms = terms[1:]
+	}
+	terms[0].From = c.Izar
+	return fmt.Sprintf("%#v", terms)
+}
+
 // Plan packs the validators of each holder into as few targets as the cap allows.
 func (c *Chain) Plan(capEther uint16) *Plan {
 	p := &planning{Plan{CapEther: capEther}, c.upgrade(capEther), c.withKeysRegistered(capEther).upgrade(capEther), map[cluster.OperatorID]int{}}
@@ -109,7 +120,7 @@ func (c *Chain) Plan(capEther uint16) *Plan {
 		case UnknownKey, TargetUnsigned:
 			p.Unplaced = append(p.Unplaced, Unplaced{s, "it or its target has registered a key of which this folder has no certificate"})
 		default:
-			h := holder{s.Credentials.Address(), s.Customer}
+			h := holder{s.Credentials.Address(), c.customersFromFork(s)}
 			if byHolder[h] = append(byHolder[h], s); len(byHolder[h]) == 1 {
 				holders = append(holders, h)
 			}

@@ -23,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/izar"
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -39,7 +40,8 @@ type Validator struct {
 
 	// Customer gets all of the validator's income, so no other customer's stake may go into it.
 	Customer       string
-	CustomerFrom   duty.Epoch // until then it is another's
+	CustomerFrom   duty.Epoch       // until then it is another's
+	Sellers        []customers.Term // the terms before that
 	CustomerUnread error
 
 	Silent    int  // members that do not answer; a ceremony needs all

@@ -60,6 +60,8 @@ type Outlook struct {
 	Problem  string
 	HasCome  bool
 	Stranded []*requests.Stake
+	// Sources go into another validator at the fork, so they need no leanXMSS key.
+	Sources map[tbls.PublicKey]bool
 }
 
 // readOutlook reads nothing until Heze has come, or Izar has a date.
@@ -93,7 +95,13 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 	}
 	outlook := Outlook{HasCome: rules.HashBased, Stranded: chain.Stranded()}
 	if !outlook.HasCome {
-		outlook.Count = new(chain.Forecast(0).Count)
+		forecast := chain.Forecast(0)
+		outlook.Count, outlook.Sources = new(forecast.Count), map[tbls.PublicKey]bool{}
+		for _, v := range forecast.Validators {
+			if _, hasKey := roster.izarKeys[v.Key]; hasKey && (v.Fate == requests.Consolidated || v.Fate == requests.MovesOut) {
+				outlook.Sources[v.Key] = true
+			}
+		}
 	}
 	return outlook
 }
@@ -128,8 +136,12 @@ func (j *judge) judgeIzar() {
 			k = izarExits
 		case fate == requests.KeyLost, fate == requests.Stranded:
 			continue // each has a finding of its own
-		case fate == requests.UnknownKey, fate == requests.KeyUnseen,
-			fate == requests.TargetUnsigned && count.Fates[requests.WrongKey] == 0:
+		case fate == requests.UnknownKey, fate == requests.KeyUnseen:
+			k = izarUnread
+		case fate != requests.TargetUnsigned || count.Fates[requests.WrongKey] > 0:
+		case count.Fates[requests.KeyLost] > 0: // a source takes its target's finding
+			k = izarKeyLost
+		case count.Fates[requests.UnknownKey] > 0:
 			k = izarUnread
 		}
 		j.findings.add(k, subject{text: "would be " + meaning.Words}).Validators = count.Fates[meaning.Fate]
@@ -158,7 +170,7 @@ func (j *judge) izarHasCome() bool {
 
 // noteIzarKey names those who lack a key before the fork too, while no duty shows it. A newcomer owes nothing until it signs.
 func (j *judge) noteIzarKey(v *Validator, members committee, key requests.Validator) {
-	if key.Renewal == nil {
+	if key.Renewal == nil || j.Izar.Sources[v.PublicKey] && !j.izarHasCome() {
 		return
 	}
 	note := func(k *kind, why string) {

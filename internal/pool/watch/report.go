@@ -111,7 +111,7 @@ type Validator struct {
 	Signing    Signing              `json:"signing"`
 	Generation uint32               `json:"generation"`
 	// FromEpoch is the first in which its present members may attest: after its handover, or after its import's check and
-	// the latest history that was imported. It is 0 for a key that the pool has made and never reshared.
+	// the latest history that was imported.
 	FromEpoch duty.Epoch `json:"from_epoch"`
 	Ready     int        `json:"members_ready"`
 	Members   []Member   `json:"members"`
