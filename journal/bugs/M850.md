@@ -15,3 +15,7 @@ The simulated chain hid this. Under `own_blocks` a block is the head once it lan
 **Cost.** A round change for each lagging leader.
 
 **Test.** `TestALeaderWhoseNodeLagsIsPassedOver`, `TestNoBlockIsOrphanedForOneMembersLag`, `TestABlockOnAnOldParentIsOrphanedAndCountsAsLost`.
+
+**The audit's excuses, read again.** One was for a cured bug: under Izar a move's newcomer counted as recovering until its key's next period, though it regains its leaves within an epoch. It is now judged like a member that has restarted (`TestUnderIzarANewcomerExcusesNoBlockOnceItCanHaveItsLeaves`).
+The others are the scenario format's own, and each covers a bug that is still open: a recovery ([M14](M14.md)), a reshuffle ([M15](M15.md)), a large block beside a liar ([M4](M4.md)), and leaves beside a faulty member ([M1160](M1160.md)).
+The format's excuse for a recovery also covers a start that the keeper proves. The count of possible duties does not.

@@ -99,7 +99,7 @@
 // # Under Izar
 //
 // For proposals, a member is recovering after each kill, pause or faulty clock, short or not, until its key's next period
-// has begun. So is a move's newcomer. With an intact disk and no other fault nearby, an absence excuses only an epoch and
+// has begun. So is a move's newcomer. With an intact disk and no other fault nearby, either excuses only an epoch and
 // three slots. `izar` in the report has the duties under the fork, and the possible proposals.
 //
 // A leanXMSS partial cannot be verified alone, so the audit takes each honest member's as valid. It adds three rules:

@@ -91,8 +91,30 @@ type takeover struct {
 	former []uint32
 }
 
+// gap is an absence of a member, or its time before a takeover. Either leaves the member without its older leaves.
+type gap struct {
+	absence
+	member uint32
+	joins  bool
+}
+
+// gapsOf returns the gaps of a validator's members.
+func (t *Timeline) gapsOf(v duty.ValidatorIndex, members []uint32) (gaps []gap) {
+	for _, id := range members {
+		for _, a := range t.absences[id] {
+			gaps = append(gaps, gap{a, id, false})
+		}
+		for _, o := range t.takeovers[v] {
+			if first := t.chain.FirstSlot(o.from); !slices.Contains(o.former, id) {
+				gaps = append(gaps, gap{absence{fromMS: t.cluster.StartMS(first), backSlot: first - 1}, id, true})
+			}
+		}
+	}
+	return gaps
+}
+
 // forLanes returns members' conditions for a validator's proposal. Under Izar, a member is also recovering after each
-// absence, until it has regained its leaves or the next of the key's periods has begun. A newcomer is so until that period.
+// gap, until it has regained its leaves or the next of the key's periods has begun.
 func (t *Timeline) forLanes(v duty.ValidatorIndex, members []uint32, conditions []condition, s duty.Slot) []condition {
 	anchor, hasKey := t.anchors[v]
 	if !hasKey || !t.cluster.Network().UnderIzar(s) {
@@ -100,26 +122,16 @@ func (t *Timeline) forLanes(v duty.ValidatorIndex, members []uint32, conditions 
 	}
 	epoch := max(t.chain.EpochOf(s), anchor)
 	born := t.chain.FirstSlot(epoch - (epoch-anchor)%periodEpochs)
-	inThisPeriod := func(a absence) bool { return a.fromMS <= t.cluster.DueMS(s) && a.backSlot >= born }
+	gaps := slices.DeleteFunc(t.gapsOf(v, members), func(g gap) bool { return g.fromMS > t.cluster.DueMS(s) || g.backSlot < born })
 	stuckFromMS := int64(math.MaxInt64) // once one member lacks the leaves, nobody regains them
-	for _, id := range members {
-		for _, a := range t.absences[id] {
-			if inThisPeriod(a) && !t.hasRegained(members, id, a, s) {
-				stuckFromMS = min(stuckFromMS, a.fromMS)
-			}
+	for _, g := range gaps {
+		if !t.hasRegained(members, gaps, g, s) {
+			stuckFromMS = min(stuckFromMS, g.fromMS)
 		}
 	}
-	isNew := func(id uint32) bool {
-		return slices.ContainsFunc(t.takeovers[v], func(o takeover) bool {
-			return born < t.chain.FirstSlot(o.from) && o.from <= epoch && !slices.Contains(o.former, id)
-		})
-	}
-	lacksLeaves := func(a absence) bool {
-		return inThisPeriod(a) && (a.fromMS >= stuckFromMS || slices.ContainsFunc(members, isNew))
-	}
 	conditions = slices.Clone(conditions)
-	for k, id := range members {
-		if conditions[k] == healthy && (isNew(id) || slices.ContainsFunc(t.absences[id], lacksLeaves)) {
+	for _, g := range gaps {
+		if k := slices.Index(members, g.member); conditions[k] == healthy && g.fromMS >= stuckFromMS {
 			conditions[k] = recovering
 		}
 	}
@@ -127,16 +139,20 @@ func (t *Timeline) forLanes(v duty.ValidatorIndex, members []uint32, conditions 
 }
 
 // hasRegained reports whether a member must have the others' words on all its leaves by slot s. Those take an epoch
-// after an absence, and are owed if no other fault has touched the committee or the chain meanwhile.
-func (t *Timeline) hasRegained(members []uint32, member uint32, a absence, s duty.Slot) bool {
+// after a gap, and are owed if no other fault has touched the committee or the chain meanwhile, and nobody else has joined.
+func (t *Timeline) hasRegained(members []uint32, gaps []gap, g gap, s duty.Slot) bool {
 	const slack = 3 // the start slot, the request, and the answer
-	done := a.backSlot + duty.Slot(t.cluster.SlotsPerEpoch) + slack
+	done := g.backSlot + duty.Slot(t.cluster.SlotsPerEpoch) + slack
+	doneMS := t.cluster.StartMS(done)
 	hinders := func(f scenario.Fault) bool {
-		return f.Touches(a.fromMS, t.cluster.StartMS(done)) && (f.Operator != member || f.FromMS != a.fromMS || f.LosesDisk())
+		return f.Touches(g.fromMS, doneMS) && (f.Operator != g.member || f.FromMS != g.fromMS || f.LosesDisk())
 	}
-	return s >= done && !slices.ContainsFunc(append(slices.Clone(members), theChain), func(id uint32) bool {
-		return t.byzantine[id] || slices.ContainsFunc(t.faults[id], hinders)
-	})
+	joinsMeanwhile := func(other gap) bool {
+		return other.joins && other != g && g.fromMS <= other.fromMS && other.fromMS <= doneMS
+	}
+	isTroubled := func(id uint32) bool { return t.byzantine[id] || slices.ContainsFunc(t.faults[id], hinders) }
+	return s >= done && !slices.ContainsFunc(gaps, joinsMeanwhile) &&
+		!slices.ContainsFunc(append(slices.Clone(members), theChain), isTroubled)
 }
 
 // izarOutcomes counts the duties under Izar apart.

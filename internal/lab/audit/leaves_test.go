@@ -125,6 +125,23 @@ func TestUnderIzarOnlyLeavesThatCannotBeRegainedExcuseBlocks(t *testing.T) {
 	}
 }
 
+// Member 4 joins in slot 2, and member 1 restarts in slot 8.
+func TestUnderIzarANewcomerExcusesNoBlockOnceItCanHaveItsLeaves(t *testing.T) {
+	for name, test := range map[string]struct {
+		former []uint32
+		want   Class
+	}{
+		"alone":                   {[]uint32{1, 2, 3, 5}, Class{Possible: true, Eligible: true, Stressed: true}},
+		"beside another newcomer": {[]uint32{1, 2, 5, 6}, Class{Possible: true, Excuse: StillRecovering}},
+	} {
+		r, v := izarRun(t, killed(1, 8, scenario.DiskIntact))
+		r.takeovers = map[duty.ValidatorIndex][]takeover{0: {{1, test.former}}}
+		if got := r.Classify(record.Duty{Kind: record.Proposal, Slot: 9}, v.Operators); got != test.want {
+			t.Errorf("%s: the proposal is %+v, want %+v", name, got, test.want)
+		}
+	}
+}
+
 func TestStakeThatIzarExitsIsAFinding(t *testing.T) {
 	for crossing, findings := range map[record.Crossing]int{{}: 0, {Exited: true}: 0, {Exited: true, Gwei: 1}: 1, {Key: heze.Bytes40{1}}: 1} {
 		r, _ := izarRun(t)
