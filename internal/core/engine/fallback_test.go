@@ -90,9 +90,8 @@ func TestAMemberThatWaitsToFollowTheFallbackGetsTheTimerOfTheVotes(t *testing.T)
 	leadInTurn(t, []int{1, lies, 0, 2}, 160*time.Millisecond)
 }
 
-// The first leader is honest, but its share is shorter than the fallback's three hops.
+// The first leader is honest. Its share has no room for a hop in which the members behind the fallback follow the others.
 func TestTheFallbackIsFoundBeforeTwoLiarsOnFarLinks(t *testing.T) {
-	known.Bug(t, "M39", "the duty was missed")
 	leadInTurn(t, []int{0, lies, lies, 0, 1, 2, 2}, farHop)
 }
 

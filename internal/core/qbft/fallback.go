@@ -11,14 +11,28 @@ package qbft
 func (i *Instance) needsFallback(value []byte) bool {
 	f := i.committee.F()
 	reported := &i.log(i.round).reportedFirst
-	if i.winner(reported, f+1) != nil {
-		return false // the leader's own reports prove a value
+	if i.reportsProveAValue() {
+		return false
 	}
 	return i.behind(value, reported, &i.log(1).prepares).size() > f
 }
 
+// reportsProveAValue reports whether the present leader's own reports show f+1 first votes for one value.
+func (i *Instance) reportsProveAValue() bool {
+	return i.winner(&i.log(i.round).reportedFirst, i.committee.F()+1) != nil
+}
+
+// advisers returns the members that have entered this round ready to vote for a value as the fallback.
+// Their advice stands for those votes. So a member that is behind the fallback need not wait a hop to follow them.
+func (i *Instance) advisers(d Digest) memberSet {
+	if i.reportsProveAValue() {
+		return 0
+	}
+	return i.log(i.round).advice.votersFor(d)
+}
+
 // advice returns the oldest value that we would vote for as the fallback, going by the first votes, or zero.
-// It goes to the leader, whose node may be too far behind to tell which of the others' values is the older.
+// The leader's node may be too far behind to tell which of the others' values is the older.
 func (i *Instance) advice() (oldest Digest) {
 	first := i.log(1)
 	least := len(i.committee.Keys) + 1
@@ -46,8 +60,8 @@ func (i *Instance) behind(value []byte, firstVotes ...*tally) (members memberSet
 
 // needlessFallback reports whether a value is a Fallback that we may not vote for. An honest leader proposes one if
 // its node is so far behind that it cannot tell which of the others' values is the older.
-func (i *Instance) needlessFallback(d Digest) bool {
-	return i.values[d].verdict == Fallback && !i.mayVoteFor(d)
+func (i *Instance) needlessFallback(d Digest, advisers memberSet) bool {
+	return i.values[d].verdict == Fallback && !i.mayVoteFor(d, advisers)
 }
 
 // firstVotesOf counts the first round's votes, as reports show them.

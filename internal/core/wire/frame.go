@@ -28,7 +28,7 @@ import (
 // validator index, the end of the validator's key (8) and the generation. Tags 2, 3, 4, 6 and 8 are no longer used.
 //
 //   - 1, consensus: instance; type (1 propose, 2 prepare, 3 commit, 4 round change, 5 decided); round; digest (32), which
-//     in a round change to the leader is the fallback that the sender advises, or zero; list of reports; the value as a
+//     in a round change is the fallback that the sender advises, or zero; list of reports; the value as a
 //     blob; list of delays. A delay is the sender's clock less the stamp of a member's latest frame, in milliseconds modulo
 //     65,536, or 0 for none. A report is the signer, round, prepared round, digest (32), list of digests (32) and signature
 //     (64).
