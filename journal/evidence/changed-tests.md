@@ -1665,3 +1665,10 @@ The same reader went through what had been weakened, or not read again, from `94
 | `TestAThiefAndALiarSpoilNoValidatorsKey` | It no longer demands that the thief's erasure succeeds. It wants the key at all three honest members. It had wanted a command with no failure, but the command rightly names the fourth, which has destroyed its part | none yet |
 | `TestARenewedTargetPassesAStoppedSourceOn` | A refusal fails it, in place of a panic, so that a mutant can count as caught | none yet |
 | Mutants `api-repeat-makes-new-validators`, `ceremony-is-erased-beside-a-running-member` | Their lines have moved to other files | none yet |
+## Advice, and clocks that are apart
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestTheFallbackIsFoundBeforeTwoLiarsOnFarLinks` | Its mark is gone | none yet |
+| `TestLiarsThatHurryTheTimersOfFarMembersCostNoVote` | Its mark is gone. Its body is a helper that counts turns from the liars', and plays the same run | none yet |
+| The audit, under Izar | Stricter: a newcomer excuses blocks only until it can have regained its leaves | none yet |

@@ -120,6 +120,17 @@ func (m *tripMeter) distance() time.Duration {
 	return slices.Min(m.trips[:])
 }
 
+// clockLag returns about how far a member's clock is behind ours. Until its round trip is measured, a quorum's stands in.
+func (in *instance) clockLag(m *tripMeter) time.Duration {
+	switch {
+	case m == nil || m.nearest == 0:
+		return 0
+	case m.measured:
+		return (m.nearest - m.distance()) / 2
+	}
+	return (m.nearest - cmp.Or(in.quorumTrip(), m.nearest)) / 2
+}
+
 // longestTrip returns the longest of the latest round trips. With none, it takes the peer's clock to be right.
 func (m *tripMeter) longestTrip() time.Duration {
 	seeming, _ := wire.RoundTrip(m.inward, m.inward)

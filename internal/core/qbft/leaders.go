@@ -10,10 +10,16 @@ import "bytes"
 func (i *Instance) nextRound() Round {
 	r := i.round + 1
 	for r < MaxRound && (i.Absent(i.committee.Leader(r)) || i.stillSilent().has(i.committee.Leader(r))) {
+		if i.round == 1 && (i.slow &^ i.cheats).has(i.committee.Leader(r)) {
+			break
+		}
 		r++
 	}
 	return r
 }
+
+// NoteSlow says that a member's first vote is not due yet. We do not wait for it, but we leave that member its turn.
+func (i *Instance) NoteSlow(m Member) { i.slow.add(m) }
 
 // NoteSilent says that a member has been silent since well before this instance. Unless its first vote comes after all,
 // we wait neither for that vote nor for its round. The caller names at most f members.
