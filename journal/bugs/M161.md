@@ -12,4 +12,8 @@ It would need a delay on the lane, and a way to cancel during it. That was not s
 An outside tester then got 6 of 6 keys slashed with it. The witnesses were only cut off, and held keys by a move that restored operators had lost. They never heard the announcement of [S544](S544.md), and renewed each other's leases while the opening passed the former members.
 Nothing tells lost witnesses from those that are cut off with no execution node, so we undid it. Cases: rescue-hides-a-move, rescued-witnesses-lease-a-halted-key.
 
+**A second attempt that failed.** Once a lease needed a reading of the lane, we put that code back. The first of those cases then slashed nobody, in one run, and pools with two or four lost witnesses migrated.
+But in a test in virtual time, the witnesses had replaced the guardian while four operators were out of their reach. The replaced guardian got those operators' endorsements, and migrated the pool as its own.
+Those operators have the same disks, and hear the same, as when the witnesses are lost. So any safe fix needs the delay on the lane, in which the true guardian can object, and v0.3.0's readers know no such record.
+
 **Tests.** Marked as expected to fail: `TestAPoolMigratesWithoutHalfOfItsWitnesses` (`internal/pool/migration`).

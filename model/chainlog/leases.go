@@ -17,6 +17,7 @@ type leases struct {
 	fewAssents      bool // the word of f witnesses renews a lease
 	assentsUnread   bool // a witness's word holds for the present, whenever it has read the lane
 	forgetsRefusal  bool // witnesses that have objected can renew the lease later
+	vouchRenews     bool // a vouch renews a lease, although the chain has gone on since the last reading
 	trustsYoungLane bool // the former members go by an opening as soon as the head has it
 }
 
@@ -28,6 +29,7 @@ type leaseState struct {
 	left    int  // epochs of the lease, with the present one
 	refused bool // f+1 witnesses have objected
 	hasRead bool // the holders have read the opening
+	behind  bool // the chain has a block that the holders have not read
 	opened  bool
 	age     int // of the opening, in epochs, up to leaseLength
 	unread  int // epochs since the holders' last reading, up to leaseLength
@@ -41,9 +43,12 @@ func (m leases) steps(s leaseState, take func(leaseState, label)) {
 		s.left, s.vetted = max(s.left-1, 0), max(s.vetted-1, 0)
 		s.age, s.unread = min(s.age+count(s.opened), leaseLength), min(s.unread+1, leaseLength)
 	}, "an epoch passes")
-	step(func(s *leaseState) { s.left, s.hasRead, s.unread = leaseLength, s.opened, 0 }, "the holders read the lane")
+	step(func(s *leaseState) { s.left, s.hasRead, s.unread, s.behind = leaseLength, s.opened, 0, false }, "the holders read the lane")
 	step(func(s *leaseState) { s.vetted, s.objects = leaseLength, s.opened }, "an honest witness reads the lane")
-	step(func(s *leaseState) { s.opened = true }, "the opening lands")
+	step(func(s *leaseState) { s.opened, s.behind = true, true }, "the opening lands")
+	if !s.behind || m.vouchRenews {
+		step(func(s *leaseState) { s.left = leaseLength }, "the holders get true vouches")
+	}
 	if s.refused {
 		step(func(s *leaseState) { s.objects = false }, "the witnesses are restored")
 	} else { // a start with no node passes no start check

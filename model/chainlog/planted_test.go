@@ -168,6 +168,7 @@ var planted = map[string]string{
 	"fewAssents":      "lease-by-few-witnesses",
 	"assentsUnread":   "lease-by-witnesses-with-no-node",
 	"forgetsRefusal":  "lease-forgets-a-refusal",
+	"vouchRenews":     "lease-by-a-vouch",
 	"trustsYoungLane": "lease-is-not-awaited",
 
 	"standsUnread": "standing-with-no-node",

@@ -93,6 +93,32 @@ func TestBeforeTheMigrationAVouchCountsOnlyWhileTheLaneIsRead(t *testing.T) {
 	o.plans(85, 7)
 }
 
+func TestAVouchOutlastsALeaseOnlyWhileTheChainStandsStill(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after duty.Slot // the beacon node's head, around the vouch
+		unread        int
+		plans         bool
+	}{
+		"the chain stands still":      {before: 45, after: 45, plans: true},
+		"the execution node is stuck": {before: 79, after: 79, unread: 1},
+		"the beacon node is silent":   {unread: 1},
+		"the beacon node catches up":  {before: 45, after: 79},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o, view := unmigrated(t, 33), closedLane(4)
+			expect(t, "the vote", o.Guard.Record(o.validator(0), 35, o.vote(35, 2)), nil)
+			o.runTo(80, midSlot)
+			view.HeadOnly, view.Head.LeaseEnd = true, 6
+			o.hearsView(view)
+			o.do(func() { o.HearHead(c.before) })
+			expect(t, "those that may be halted", o.State().HaltsUnread, c.unread)
+			o.do(o.Vouch)
+			o.do(func() { o.HearHead(c.after) })
+			expect(t, "whether it may plan", o.Guard.Cleared(o.validator(0)), c.plans)
+		})
+	}
+}
+
 func TestTheStateCountsSharesWithNoView(t *testing.T) {
 	o := restored(t, 53)
 	expect(t, "those of a pool that we do not serve", o.State().Unviewed, 1)

@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 )
 
 // vouch is a person's word that the disk is current. It holds until the next start.
@@ -27,7 +28,7 @@ func (m *Machine) Vouch() {
 	s.vouch = &vouch{applied: map[cluster.GenerationID]bool{}, inDoubt: maps.Clone(s.inDoubt), read: map[[32]byte]bool{}}
 	m.keepNoVouchedPass()
 	for pool, view := range s.views {
-		if view.showsHalts() {
+		if m.knowsHalts(view.Head) {
 			s.vouch.read[pool] = true
 			m.Guard.NoteVouch(pool)
 		}
@@ -107,7 +108,9 @@ func countUnlimited(c *cluster.Cluster) map[origin]int {
 	return counts
 }
 
-func (view View) showsHalts() bool { return view.Head.Opened || view.Head.Read }
+func (m *Machine) knowsHalts(head slashing.Head) bool {
+	return head.Opened || head.Read && (!head.HasLeaseEnded(m.since.epoch) || head.Reaches(m.Chain.EpochOf(m.time.head)))
+}
 
 // countUnviewed returns State's Unviewed and HaltsUnread.
 func (m *Machine) countUnviewed() (unviewed, haltsUnread int) {
@@ -117,7 +120,7 @@ func (m *Machine) countUnviewed() (unviewed, haltsUnread int) {
 		if !told || view.HeadOnly || isStale {
 			unviewed += count
 		}
-		if from.ofOldLog && !view.showsHalts() {
+		if from.ofOldLog && !m.knowsHalts(view.Head) {
 			haltsUnread += count
 		}
 	}

@@ -38,6 +38,7 @@ type Guard struct {
 	startEpoch    duty.Epoch
 	keptAfter     duty.Epoch              // from KeepPasses
 	vouchedIn     map[[32]byte]duty.Epoch // from NoteVouch, by pool
+	lastBlock     duty.Epoch              // from NoteLastBlock
 
 	tenures   map[tenureID]*tenure
 	lanesFrom duty.Slot // by our word, no lane signs for an earlier slot

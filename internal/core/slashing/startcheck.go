@@ -37,6 +37,13 @@ type Head struct {
 	LeaseEnd duty.Epoch
 }
 
+// HasLeaseEnded reports whether an opening may have ended our keys by an epoch.
+func (h Head) HasLeaseEnded(epoch duty.Epoch) bool { return h.LeaseEnd != 0 && h.LeaseEnd <= epoch }
+
+// Reaches reports whether the reading is from the epoch of the chain's last block, which is zero if that is unknown.
+// Only then can a vouch stand for a lease.
+func (h Head) Reaches(lastBlock duty.Epoch) bool { return 0 < lastBlock && lastBlock <= h.Epoch }
+
 // Clears reports whether the view shows no end of a generation, and 2f of its other members have given the same view.
 // A member for which also holds counts as one that has. That may be nil.
 func (view View) Clears(v *cluster.Validator, also func(cluster.OperatorID) bool) bool {

@@ -51,7 +51,14 @@ func (g *Guard) isRecent(p storedPlan) bool {
 	return p.written && g.chain.EpochOf(p.Slot)+idleEpochs >= g.startEpoch
 }
 
-// NoteVouch lets a person's vouch stand for a reading of a pool's lane in the latest epoch.
+// NoteLastBlock takes the epoch of the beacon node's head.
+func (g *Guard) NoteLastBlock(epoch duty.Epoch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lastBlock = epoch
+}
+
+// NoteVouch lets a person's vouch stand for a vote in the latest epoch, and for a lease while the chain stands still.
 func (g *Guard) NoteVouch(pool [32]byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -96,11 +103,12 @@ func (g *Guard) mayBeHalted(v *cluster.Validator) bool {
 		return false
 	}
 	head := g.views[v.Pool].Head
-	if head.Opened || max(head.Epoch, g.vouchedIn[v.Pool])+1 >= g.latestEpoch {
+	if head.Opened || head.Epoch+1 >= g.latestEpoch {
 		return false
 	}
-	if head.LeaseEnd != 0 && head.LeaseEnd <= g.latestEpoch {
-		return true
+	isVouched := g.vouchedIn[v.Pool]+1 >= g.latestEpoch
+	if head.HasLeaseEnded(g.latestEpoch) {
+		return !isVouched || !head.Reaches(g.lastBlock)
 	}
-	return g.store.Watermark(v.PublicKey).Target+idleEpochs <= g.latestEpoch
+	return !isVouched && g.store.Watermark(v.PublicKey).Target+idleEpochs <= g.latestEpoch
 }

@@ -57,3 +57,9 @@ func TestLaterWitnessesStopAtTheOpeningOfAGuardianThatTheyHaveSeenReplaced(t *te
 		log.saveAt(everybody...)
 	})
 }
+
+// The drawn upgrades have found this history. The holders of the lost move see the opening, and then get true vouches.
+func TestNoVouchOutlastsAnOpeningThatTheHoldersCannotFold(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { runUpgrade(t, 21897, (*history).draw) })
+}

@@ -39,6 +39,6 @@ func CheckVouch(state recovery.State, despiteSwitch bool) error {
 // HaltsUnread says why no vouch counts for some validators, whatever its flags.
 func HaltsUnread(state recovery.State) error {
 	return fmt.Errorf("no vouch counts for %s that a pool's migration may have halted. The operator must first read "+
-		"that pool's log: see that it serves the pool, that its execution node works, and that the contracts are deployed",
+		"that pool's log: see that it serves the pool, that its execution node is in sync, and that the contracts are deployed",
 		counted(state.HaltsUnread, "validator", "validators"))
 }
