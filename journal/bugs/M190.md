@@ -25,6 +25,13 @@ That keeps agreement, since the model lets any member second at any quorum. We b
 
 The whole mend loses duties to f faulty members on far links. The bug takes f liars, a further member's outage, and a block that the other nodes lack when the wait ends.
 
+**Tried again:** a SECOND in every round, but only after the wait for the block, and only where the farthest member's hop is under three quarters of the budget's.
+The late mark then lands 4 of 4, and no test of splits or far links misses its duty. But each late or empty slot beside a dead or slow member takes a hop more.
+`TestOnNearLinksASplitBesideDeadMembersEndsAfterARoundTrip` lands after 130 ms, and allows 120. That is an ordinary fault, and the bug takes f + 1, so the change was left out and the test kept.
+
+**Tried too:** no marks at all. The votes of both marked tests land. Every far vote then takes 420 ms in place of 280, and `TestMarksSaveAFarHop` and `TestAFarVoteThatLateNodesHaveSlowedWaitsForNoLastPartial` fail on their times.
+That is the only whole cure that we know. It was left out: two blocks cost their proposer a slashing, and us one slot's votes.
+
 **Why two blocks are not mended.** The silent member may have decided on marks, if one of those that mark the other block lies. The model's control `fewerWaivers` releases without it, and breaks agreement.
 
 **Tests.** `TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty`, `TestAMarkedBlockThatNoOtherHonestNodeEverHasLands`, `TestAMarkThatComesJustInTimeBesideALiarCostsNoDuty` and `TestMarksOnTwoBlocksOfOneSlotCostNoDuty` pass.

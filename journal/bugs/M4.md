@@ -36,6 +36,10 @@ A faulty member must then be the one that leads at the last call. One that crash
 By calculation the first would give the marked test's blocks two copies at 3,480 ms, which leaves one round on far links and no round change. It would take f + 1 uplinks' whole rate in every such proposal.
 No design saves a block of which one copy does not fit: 4,000 − 1,100 − 500 leaves 2,400 ms, which for 21 blobs takes an uplink of 10 Mbit/s.
 
+**Tried.** A member heeds no go-ahead if its copies will reach f others in time, and not only if they will reach 2f. The marked test still loses its block, and so do two tests of [M200](M200.md).
+In 16 draws each of `BenchmarkLargeBlocks/home`, the losses stay at 1 for 4 members beside a liar, 5 for 7 beside liars and 2 for 7 beside crashes. The median for 4 members rises by 110 to 520 ms.
+Passing pieces on was not built, but given a trial: at best it spares a leader of 7 the second copy, as an uplink of twice the rate would. The marked test loses its block at 40 Mbit/s too, and passes at 60.
+
 **Cost.** A large block whose copies fit in no turn lands at about 3 s, where it landed before 2 s. A real chain may orphan such a block, and attesters that wait only 2 s do not see it: on `home.yaml` no vote names our own block any more.
 One run each, with real processes and seed 7701, on a machine that was busy with other work. The runs after the fix have a dealer's keys, and `lossy.yaml` ran before the rule on members that have left.
 

@@ -1672,3 +1672,9 @@ The same reader went through what had been weakened, or not read again, from `94
 | `TestTheFallbackIsFoundBeforeTwoLiarsOnFarLinks` | Its mark is gone | none yet |
 | `TestLiarsThatHurryTheTimersOfFarMembersCostNoVote` | Its mark is gone. Its body is a helper that counts turns from the liars', and plays the same run | none yet |
 | The audit, under Izar | Stricter: a newcomer excuses blocks only until it can have regained its leaves | none yet |
+
+## A denial beside members of v0.2.0
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestAWithheldPayloadGetsItsVoteBesideTwoMembersOfAnEarlierRelease` | Replaced. It wanted our partials before 9 s, when they could be false. `TestAWithheldPayloadGetsItsVoteBesideMembersOfAnEarlierRelease` wants the whole signature submitted, in 15 committees | none yet |

@@ -23,6 +23,9 @@
 - A member that has not passed its start check signs no sync message or registration either: [W511](../bugs/W511.md).
 - Members that miss an import's check may need a node with old states, or a second import: [S961](../bugs/S961.md).
 - Nodes that differ load more states, and leave a gap in the books if those settle nothing: [W1120](../bugs/W1120.md), [P1460](../bugs/P1460.md).
+- Plans that follow a reshuffle take an fsync in each slot of that epoch: [M15](../bugs/M15.md).
+- After a split, a dead leader whose clock was behind costs a short round: [M1162](../bugs/M1162.md).
+- Beside f + 1 members on v0.2.0, blobs that come in their last 750 ms get no vote: [M151](../bugs/M151.md).
 - A start after a hung worker counts as a reboot.
 - One unreadable log holds up its operators' imports for other pools.
 - An operator asks for its node's sync status again before it signs.

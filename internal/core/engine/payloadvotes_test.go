@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 const payloadSlot = firstSlot + 1
@@ -69,20 +68,6 @@ func TestNoMemberFollowsAnEarlierReleaseIntoAFalsePayloadVote(t *testing.T) {
 				t.Errorf("the upgraded members signed %+v", signed)
 			}
 		})
-	}
-}
-
-// Members of an earlier release give up at 9 s, and until then nobody can know that the blobs will not come.
-func TestAWithheldPayloadGetsItsVoteBesideTwoMembersOfAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "M151", "signed only after the others had given up")
-	signed := besideEarlyVoters(t, blockOnly, 6*time.Second, blockOnly, blockOnly)
-	into, found := signed[blockOnly.vote(payloadSlot)]
-	if !found {
-		t.Fatal("the true vote was never signed")
-	}
-	if into >= 9*time.Second {
-		t.Errorf("the upgraded members signed only after the others had given up, at %v", into)
 	}
 }
 

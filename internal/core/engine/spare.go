@@ -18,8 +18,12 @@ func (e *Engine) callSpare(t *task) {
 	collectors := Collectors(t.committee, t.id)
 	t.spareCalled = slices.ContainsFunc(collectors, func(id cluster.OperatorID) bool { return !t.concurs(id) || e.suspects(id) })
 	if t.spareCalled && inTurn(t.committee, t.id, len(collectors)+1)[len(collectors)] == e.Self {
-		t.collector = &collector{instance: &t.instance, suspects: e.suspects, concurs: t.concurs, spare: true}
+		e.collectAsSpare(t)
 	}
+}
+
+func (e *Engine) collectAsSpare(t *task) {
+	t.collector = &collector{instance: &t.instance, suspects: e.suspects, concurs: t.concurs, spare: true}
 }
 
 // concurs reports whether a member is likely to give its partial. One that has sent nothing may be dead.
