@@ -42,7 +42,7 @@ or the new program cannot run under it, nothing changes.`,
 		Args:    cobra.NoArgs,
 	}
 	patience := cmd.Flags().Duration("wait", 3*time.Minute, "how long to wait for the new worker")
-	cmd.RunE = o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
+	restart := o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
 		defer cancel()
 		before, err := client.Status(ctx)
@@ -72,6 +72,13 @@ or the new program cannot run under it, nothing changes.`,
 		}
 		return nil
 	})
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		// The worker checks the settings too, but after an upgrade only this program knows what the next one will refuse.
+		if _, err := operator.ParseConfig(o.path(operator.ConfigFile)); err != nil && o.has(operator.ConfigFile) {
+			return fmt.Errorf("%w; nothing was changed", err)
+		}
+		return restart(cmd, args)
+	}
 	cli.Returns[restartResult](cmd)
 	return cmd
 }

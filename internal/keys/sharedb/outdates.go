@@ -1,8 +1,7 @@
 package sharedb
 
 import (
-	"slices"
-
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -64,11 +63,16 @@ func (c *Contents) hasErased(s *CertifiedShare) bool {
 	return oldest.Rank > 0 && (oldest.Generation > s.Generation || s.Rank > 0 && oldestFirst(*s, oldest) < 0)
 }
 
+func (c *Contents) hasReplaced(p *PendingShare) bool {
+	v, known := c.Of(p.Pool, p.PublicKey)
+	return known && v.Generations[0].replaces(p)
+}
+
 func (c *Contents) outdatesPending(p *PendingShare, log Log) bool {
 	if _, share := c.ShareOf(p.PublicKey, p.Digest()); share != nil {
 		return true
 	}
-	if v, known := c.Of(p.Pool, p.PublicKey); known && v.Generations[0].replaces(p) {
+	if c.hasReplaced(p) {
 		return true
 	}
 	// The log's files may be behind the vault, and then lack a switch that the chain has.
@@ -77,14 +81,24 @@ func (c *Contents) outdatesPending(p *PendingShare, log Log) bool {
 }
 
 // ErasedFrom returns the newest generation of each key of which a copy has a share that these contents have erased.
-// It leaves out the stopped keys, which their owners have whole.
+// The share may still have been pending in the copy. It leaves out the stopped keys, which their owners have whole.
 func (c *Contents) ErasedFrom(other *Contents) (newest []*CertifiedShare) {
-	for key, v := range other.Validators {
-		if !slices.ContainsFunc(v.Generations, func(theirs CertifiedShare) bool { return theirs.Share != nil && c.hasErased(&theirs) }) {
-			continue
+	erased := map[tbls.PublicKey]bool{}
+	note := func(theirs *manifest.Sharing) {
+		if ours, _ := c.Of(theirs.Pool, theirs.PublicKey); !erased[theirs.PublicKey] && !ours.Newest().IsStop() {
+			erased[theirs.PublicKey], newest = true, append(newest, ours.Newest())
 		}
-		if ours, _ := c.Of(v.Newest().Pool, key); !ours.Newest().IsStop() {
-			newest = append(newest, ours.Newest())
+	}
+	for _, v := range other.Validators {
+		for i := range v.Generations {
+			if theirs := &v.Generations[i]; theirs.Share != nil && c.hasErased(theirs) {
+				note(&theirs.Sharing)
+			}
+		}
+	}
+	for _, theirs := range other.Pending {
+		if c.hasReplaced(&theirs) {
+			note(&theirs.Sharing)
 		}
 	}
 	return newest

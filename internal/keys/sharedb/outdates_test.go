@@ -1,6 +1,7 @@
 package sharedb
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -77,6 +78,22 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 		logs := map[manifest.Digest]Log{{}: c.log}
 		if got := build(c.vault).Outdates(build(c.file), logs); got != c.outdates {
 			t.Errorf("%s: the vault outdates the file: %v", name, got)
+		}
+	}
+}
+
+func TestAShareThatWasPendingInACopyCountsAsErasedOnceItIsReplaced(t *testing.T) {
+	for generation, wantErased := range []bool{false, true} {
+		vault, file := NewContents(nil, manifest.OperatorRecord{}), NewContents(nil, manifest.OperatorRecord{})
+		var sharing manifest.Sharing
+		sharing.Members = slices.Grow(sharing.Members, 4)[:4] // with none, it would be a stop
+		file.Pending[sharing.Digest()] = PendingShare{Sharing: sharing, Share: new(tbls.SecretKey)}
+		sharing.Generation = uint32(generation)
+		vault.changeOrAdd(sharing.PublicKey, func(v *ValidatorShares) {
+			v.Generations = []CertifiedShare{{Certificate: manifest.Certificate{Sharing: sharing}, Share: new(tbls.SecretKey), Rank: 1}}
+		})
+		if erased := vault.ErasedFrom(file); (len(erased) == 1) != wantErased {
+			t.Errorf("with generation %d, the vault has erased the shares of %d keys", generation, len(erased))
 		}
 	}
 }

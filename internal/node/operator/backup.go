@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -117,8 +118,8 @@ func keepIfErased(path string, earlier, present *sharedb.Contents) (kept string,
 	if err != nil {
 		return "", err
 	}
-	fingerprint := earlier.Fingerprint()
-	kept = fmt.Sprintf("%s.old-%x", path, fingerprint[:4])
+	digest := sha256.Sum256(sealed) // two backups with one fingerprint can differ in their pending shares
+	kept = fmt.Sprintf("%s.old-%x", path, digest[:4])
 	return kept, disk.Save(kept, sealed)
 }
 

@@ -97,13 +97,9 @@ func (c Config) checkAttestationWait(chain *duty.Chain) error {
 
 // LoadConfig reads a configuration file, applies the overrides, and checks the result.
 func LoadConfig(path string, overrides ...Override) (Config, error) {
-	data, err := typed.ReadFile(path)
+	c, err := ParseConfig(path)
 	if err != nil {
-		return Config{}, fmt.Errorf("%w; --dir must name an operator's folder", err)
-	}
-	var c Config
-	if err := typed.YAML(data, &c); err != nil {
-		return c, fmt.Errorf("%s: %w", path, err)
+		return c, err
 	}
 	if err := c.Apply(overrides...); err != nil {
 		return c, err
@@ -114,6 +110,18 @@ func LoadConfig(path string, overrides ...Override) (Config, error) {
 			sources = append(sources, o.Source)
 		}
 		return c, fmt.Errorf("%s: %w", strings.Join(sources, ", "), err)
+	}
+	return c, nil
+}
+
+// ParseConfig reads the file alone, which need not have the settings that flags give.
+func ParseConfig(path string) (c Config, _ error) {
+	data, err := typed.ReadFile(path)
+	if err != nil {
+		return c, fmt.Errorf("%w; --dir must name an operator's folder", err)
+	}
+	if err := typed.YAML(data, &c); err != nil {
+		return c, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
 }
