@@ -21,6 +21,7 @@ v0.2.0 signs after the first, and cannot be changed. Nothing that a later releas
 | No key of the old log ever leaves more than f of its first members | Safe, but each such key would have to exit before a second member is replaced, and none could be stopped |
 
 Holders that run v0.2.0 through a migration have the same cause: they never read a halt. [S544](S544.md) stops only upgraded ones.
+Nor does v0.2.0 read a claim. So its pool imports a key that another pool holds, and signs with it if that pool's members are down for its doppelganger check. Case: old-pool-imports-a-claimed-key.
 
 **Cost.** None.
 

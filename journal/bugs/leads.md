@@ -81,3 +81,22 @@ These were not run, unless the verdict says so.
 | `pool refresh` beside an open second import has "nothing to refresh". A new policy hides all dropped ones from the status. `pool sign` shows [S114](S114.md)'s repeated order as "0 new members". `pool stop` leaves its note in a read-only folder | Not settled |
 | `status --can-stop` counts on a fellow that has an open handover, whose disk has just filled, or whose node has been stuck for under an epoch. A sole relay gets a yes between a caller's new line and its next ping | By reading. Seven tries at the first did not bring it about. Not settled |
 | History 289 fails with "the log decides nothing", also at `b9439d7c` | Run. Two witnesses have lost their files, and the command advises `pool gone`. Only the full histories follow that advice. With it, this one passed 3 runs of 3 |
+
+## Leads to a slashing at v0.3.0
+
+Outside testers had left these untried. Each ran once on real processes, at 386dfc08 or later. The scripts are in [leads-migration](../evidence/cases/leads-migration/).
+
+| Lead | Script | Verdict |
+|---|---|---|
+| Restored witnesses, or a takeover, hide a stop | `unmigrated-restore-after-stop`, `takeover-hides-stop` | Held: the restored members sign nothing |
+| They hide a first import, and the key is imported again | `restore-hides-import`, `takeover-hides-import` | Held: the first members wait, and the migration halts the keys |
+| The old disks know the new members, and most operators are dead | `unmigrated-restore-among-the-dead` | Held |
+| Witnesses that have missed a takeover answer restored members | `witnesses-missed-a-takeover`, and `standing-hides-a-takeover` in `fixes-start` | Held for upgraded members. **Showed** for those on v0.2.0: [S1302](S1302.md), fixed |
+| A halted key's members run v0.2.0 | the marked test in `e2e/oldholders_test.go` | **Shows**: [S545](S545.md), open. The command waits for those that answer |
+| `pool stop` in a second pool exports a history for an unclaimed import | `second-pool-stops-an-old-import` | Had shown: [S543](S543.md), fixed. It holds now |
+| `pool vouch`, and no finality | `pool-vouch-beside-restored-members` | Held. Only the restored members' execution node lacked finality, so a chain that does not finalise is still untried |
+| A vouch beside an execution node that is stuck before the opening | `vouch-beside-a-stuck-node` | **Showed**: [S1303](S1303.md), fixed |
+| An old reading of another pool's log admits a second import | `old-reading-admits-second-import` | Held: all four members refuse, even with `--risk-slashing`. They had restarted on their old copies |
+| A pool on v0.2.0 imports a claimed key | `old-pool-imports-a-claimed-key` | **Shows** if the first members are down during its doppelganger check: 4 of 4 keys were slashed. v0.2.0 reads no claim, which is the cause of S545. It counts as another client |
+| A snapshot repeats deposits that are still in the queue, or through `pool resume` | `snapshot-repeats-queued-deposits` | Held. A job of the API is still untried |
+| What the thief of a revoked hot key can spoil after the migration | `revoked-hot-key-after-the-migration` | Held: none of its commands adds an entry |
