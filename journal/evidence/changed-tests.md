@@ -1678,3 +1678,11 @@ The same reader went through what had been weakened, or not read again, from `94
 | Test | Change | Second reader |
 |---|---|---|
 | `TestAWithheldPayloadGetsItsVoteBesideTwoMembersOfAnEarlierRelease` | Replaced. It wanted our partials before 9 s, when they could be false. `TestAWithheldPayloadGetsItsVoteBesideMembersOfAnEarlierRelease` wants the whole signature submitted, in 15 committees | none yet |
+
+
+## With the fixes of L1501 to P1504
+
+| Test | Change | Second reader |
+|---|---|---|
+| The `-adapted.py` copies of `undone-policy-…`, `corrected-policy-…`, `sale-keeps-…` and `new-recipient-…` | Each original ends in a refusal that asks for a flag. The copy gives that flag, and checks the same amounts | none yet |
+| The simulated execution node | Refuses a transaction that the account cannot pay beside its others that wait | none yet |

@@ -202,3 +202,15 @@ anybody may deploy them, once. The command waits until that is final.`,
 	cli.Returns[deployResult](cmd)
 	return cmd
 }
+
+func (p openPool) cancelPassedOver(ctx context.Context) error {
+	cancelled, err := p.CancelPassedOver(ctx)
+	if err != nil {
+		return fmt.Errorf("what this command has done stands, but %w", err)
+	}
+	if cancelled > 0 {
+		p.cmd.PrintErrf("NOTE: %s of an earlier command still waited for a block. That is cancelled: "+
+			"if you want it, run that command again.\n", cli.Counted(cancelled, "transaction"))
+	}
+	return nil
+}

@@ -8,12 +8,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/settings"
@@ -178,8 +180,15 @@ func (p openPool) checkCustomersFrom(d settings.Difference, epoch duty.Epoch) er
 	if slices.ContainsFunc(d.Changes, ofCustomer) {
 		return nil
 	}
-	book, _ := p.Customers() // the comparison has dealt with its error
-	if err := book.CheckNotBackdated(d.Listed, epoch); err != nil {
+	book, _ := p.Customers()              // the comparison has dealt with its error
+	redated := map[manifest.Digest]bool{} // a new fee recipient brings a coming buyer forward
+	for _, change := range d.Changes {
+		if id := change.ValidatorID; change.Column == settings.FeeRecipient {
+			redated[id] = book.At(id, p.State().EpochAt(time.Now())) != book.Latest(id)
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(d.Listed), func(id manifest.Digest) bool { return redated[id] })
+	if err := book.CheckNotBackdated(others, epoch); err != nil {
 		return cli.Conflict.Wrap(err)
 	}
 	return nil

@@ -34,6 +34,8 @@ type Pending struct {
 	searched   duty.Root // the head up to which no block has shown who did
 	doubt      error     // what the nodes fail to explain, if anything
 
+	tooDear error // why the last look could not raise the fees
+
 	tries  int
 	failed duty.Root // a transaction that has carried the call, and has failed in a block
 }
@@ -43,6 +45,14 @@ func (p *Pending) WasOffered() bool { return p != nil && len(p.hashes) > 0 }
 
 // Hash returns the id of the latest transaction that carries a call which WasOffered.
 func (p *Pending) Hash() duty.Root { return p.hashes[len(p.hashes)-1] }
+
+// TooDear returns why a call waits, if blocks cost more than the limit or the account's balance allows.
+func (p *Pending) TooDear() error {
+	if p == nil {
+		return nil
+	}
+	return p.tooDear
+}
 
 // CheckDue fails with ErrOverdue once the call has gone without a block for too long.
 func (p *Pending) CheckDue() error {
@@ -147,7 +157,7 @@ func (w *Wallet) offer(ctx context.Context, p *Pending) error {
 }
 
 // Look asks once whether a block has a call that WasOffered, and raises its fees if blocks pass it over.
-// ErrNonceUsed and ErrReverted end the wait for it. Any other error is a node's.
+// ErrNonceUsed and ErrReverted end the wait for it. Any other error is a node's, unless TooDear has it.
 func (w *Wallet) Look(ctx context.Context, p *Pending) (receipt execution.Receipt, landed bool, _ error) {
 	err := w.onAnyNode(ctx, func() (err error) {
 		receipt, landed, err = w.look(ctx, p)
@@ -156,6 +166,12 @@ func (w *Wallet) Look(ctx context.Context, p *Pending) (receipt execution.Receip
 	if isVerdict(err) {
 		w.letGo(p)
 		p.hashes, p.doubt = nil, nil
+	}
+	if p.tooDear = nil; errors.Is(err, ErrGasPrice) || errors.Is(err, errShort) {
+		p.tooDear = err
+	}
+	if errors.Is(err, ErrGasPrice) { // the owner has chosen to wait at that price
+		err = nil
 	}
 	return receipt, landed, err
 }
@@ -258,10 +274,11 @@ func (w *Wallet) push(ctx context.Context, p *Pending, head execution.Block, use
 	if limit <= head.BaseFee {
 		return Quote{Account: w.Address(), Balance: balance, Needed: Cost(p.latest.Gas, fees.Cap, p.latest.Value)}.Check()
 	}
-	raised := func(offered, advised uint64) uint64 { // nodes want a tenth more for a replacement
-		return min(max(offered+offered/8+1, advised), limit)
+	if p.latest.Cap < limit {
+		fees = Fees{Tip: max(outbid(p.latest.Tip), fees.Tip), Cap: max(outbid(p.latest.Cap), fees.Cap)}.within(limit)
+	} else { // only a node that has forgotten the last offer takes this one
+		fees = Fees{Tip: min(outbid(p.latest.Tip), limit), Cap: limit}
 	}
-	fees = Fees{Tip: raised(p.latest.Tip, fees.Tip), Cap: raised(p.latest.Cap, fees.Cap)}
 	for nonce := used; nonce < min(p.latest.Nonce, used+Window); nonce++ {
 		filler := Transaction{anchor.Call{To: w.Address()}, p.latest.ChainID, nonce, transferGas, fees}
 		if holder := w.nonces.held[nonce]; holder != nil {

@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"strings"
@@ -17,6 +18,8 @@ const Gwei = 1_000_000_000
 
 // leastTip is the lowest with which geth, by default, puts a transaction in a block. A node may advise less.
 const leastTip = Gwei / 1000
+
+var errShort = errors.New("send it the difference")
 
 // Quote is what some calls will cost. Amounts are in wei.
 type Quote struct {
@@ -37,7 +40,7 @@ func (q Quote) Check() error {
 	unit := big.NewInt(1000 * Gwei)
 	asked := new(big.Int).Rsh(q.Needed, 2)
 	asked.Add(asked, q.Needed).Add(asked, unit).Div(asked, unit).Mul(asked, unit)
-	return fmt.Errorf("account %v holds %s ETH, and needs %s ETH: send it the difference", q.Account, Ether(q.Balance), Ether(asked))
+	return fmt.Errorf("account %v holds %s ETH, and needs %s ETH: %w", q.Account, Ether(q.Balance), Ether(asked), errShort)
 }
 
 // Quote returns what some calls would cost now, if this wallet sent them. It sends nothing.
@@ -98,7 +101,8 @@ func (w *Wallet) estimate(ctx context.Context, call anchor.Call) (uint64, error)
 // gasLimit leaves room for the state to change between the estimate and the block.
 func gasLimit(estimate uint64) uint64 { return min(estimate+estimate/4, maxGas) }
 
-// fees returns what to offer now, and the price that a block would charge. The cap outlasts six full blocks.
+// fees returns what to offer now, and the price that a block would charge. The cap outlasts six full blocks, but takes
+// at most half of the room under the limit, since no tip can rise without it.
 func (w *Wallet) fees(ctx context.Context) (_ Fees, price uint64, _ error) {
 	head, err := w.node.Head(ctx)
 	if err != nil {
@@ -113,7 +117,20 @@ func (w *Wallet) fees(ctx context.Context) (_ Fees, price uint64, _ error) {
 		return Fees{}, 0, fmt.Errorf("%w: it is %s gwei, and the limit is %s", ErrGasPrice, inGwei(head.BaseFee), inGwei(limit))
 	}
 	tip = min(max(tip, leastTip), limit-head.BaseFee)
-	return Fees{Tip: tip, Cap: min(2*head.BaseFee+tip, limit)}, head.BaseFee + tip, nil
+	fees := Fees{Tip: tip, Cap: min(2*head.BaseFee+tip, (head.BaseFee+tip+limit)/2)}.within(limit)
+	return fees, min(head.BaseFee+fees.Tip, fees.Cap), nil
+}
+
+// outbid returns a fee that replaces another. Nodes want a tenth more, of both the tip and the cap.
+func outbid(fee uint64) uint64 { return fee + fee/8 + 1 }
+
+// within returns fees that keep to a limit. If no offer could replace them, they take the tips of many more at once.
+func (f Fees) within(limit uint64) Fees {
+	const lastTips = 8
+	if outbid(f.Cap) > limit {
+		f = Fees{Tip: lastTips * f.Tip, Cap: limit}
+	}
+	return Fees{Tip: min(f.Tip, f.Cap), Cap: f.Cap}
 }
 
 // affordable returns the highest gas price, up to a limit, at which a balance pays for a transaction.

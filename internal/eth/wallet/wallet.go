@@ -169,7 +169,7 @@ func (w *Wallet) poll(ctx context.Context, p *Pending, step func() (done bool, _
 		overdue := p.CheckDue()
 		if overdue != nil || time.Since(lastGood) >= maxFailures*w.options.Poll || !wait.Sleep(ctx, w.options.Poll) {
 			return fmt.Errorf("transaction %v is in no block yet, and may still land: %w",
-				p.Hash(), errors.Join(cmp.Or(overdue, p.doubt), err, ctx.Err()))
+				p.Hash(), errors.Join(cmp.Or(overdue, p.doubt), cmp.Or(err, p.tooDear), ctx.Err()))
 		}
 	}
 }

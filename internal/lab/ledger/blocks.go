@@ -128,11 +128,22 @@ func (l *Ledger) build(parent *block, slot duty.Slot, offered []*transaction) *b
 }
 
 func (l *Ledger) fits(t *transaction, s *state) bool {
-	return t.Nonce == s.accounts[t.sender].nonce && t.Cap >= l.baseFee && l.canPay(t, s)
+	return t.Nonce == s.accounts[t.sender].nonce && t.Cap >= l.baseFee+l.leastTip && t.Tip >= l.leastTip && l.canPay(t, s)
 }
 
 func (l *Ledger) canPay(t *transaction, s *state) bool {
 	return t.ChainID == 0 || l.balance(t.sender, s).Cmp(t.mostCost()) >= 0 // what Submit sends has no chain id, and is free
+}
+
+// overdraws reports whether an account could not pay for a transaction beside its others that wait. geth refuses such a one.
+func (l *Ledger) overdraws(t *transaction) bool {
+	cost := t.mostCost()
+	for _, other := range l.waiting {
+		if other.sender == t.sender && other.Nonce != t.Nonce && other.ChainID != 0 {
+			cost.Add(cost, other.mostCost())
+		}
+	}
+	return l.balance(t.sender, l.tip().state).Cmp(cost) < 0
 }
 
 func (l *Ledger) balance(address duty.Address, s *state) *big.Int {
@@ -191,6 +202,8 @@ func (l *Ledger) accept(signed []byte) (duty.Root, error) {
 		err = fmt.Errorf("nonce too low: next nonce %d, tx nonce %d", next, t.Nonce)
 	case !l.canPay(t, l.tip().state):
 		err = errors.New("insufficient funds for gas * price + value")
+	case l.overdraws(t):
+		err = errors.New("insufficient funds for gas * price + value, with the queued cost")
 	case rival < 0:
 		l.waiting = append(l.waiting, t)
 	case l.waiting[rival].hash == t.hash:

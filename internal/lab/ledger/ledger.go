@@ -47,10 +47,11 @@ type Ledger struct {
 	byHash  map[duty.Root]*block
 	carried map[duty.Root][]*block // by transaction: the blocks that have it, on any branch
 
-	waiting []*transaction // in order of arrival
-	baseFee uint64
-	funds   map[duty.Address]*big.Int // of the accounts that SetFunds has named
-	serial  uint64                    // makes hashes and accounts unique
+	waiting  []*transaction // in order of arrival
+	baseFee  uint64
+	leastTip uint64
+	funds    map[duty.Address]*big.Int // of the accounts that SetFunds has named
+	serial   uint64                    // makes hashes and accounts unique
 
 	holding  bool
 	missing  bool
@@ -186,6 +187,12 @@ func (l *Ledger) StallFinality(stall bool) {
 func (l *Ledger) SetBaseFee(wei uint64) {
 	defer l.enter()()
 	l.baseFee = wei
+}
+
+// SetLeastTip has the coming blocks pass over each transaction that would pay them less, whatever the nodes advise.
+func (l *Ledger) SetLeastTip(wei uint64) {
+	defer l.enter()()
+	l.leastTip = wei
 }
 
 // SetFunds sets what an account began with, in place of 1,000 ETH.

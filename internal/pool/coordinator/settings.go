@@ -81,7 +81,7 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 		}
 		if len(orders) > 0 {
 			first = epoch
-			if from.Customers == nil {
+			if !datesEarlierSales(changes, from.Customers) {
 				err = cmp.Or(err, p.checkNoBuyerComesLater(changes, epoch))
 			}
 		}
@@ -93,6 +93,11 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 	return first, cmp.Or(p.changeCustomers(changes, from.Customers, next, first), err)
 }
 
+// datesEarlierSales reports whether an epoch is meant for the buyers of an earlier file, since this one has none.
+func datesEarlierSales(changes []settings.Change, from *duty.Epoch) bool {
+	return from != nil && !slices.ContainsFunc(changes, func(c settings.Change) bool { return c.Column == settings.Customer })
+}
+
 // changeCustomers begins a buyer with its validator's new fee recipient, since the seller's account is paid until then.
 func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next, policiesFrom duty.Epoch) error {
 	now, recipientFrom := time.Now(), map[manifest.Digest]duty.Epoch{}
@@ -101,7 +106,7 @@ func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next
 	}
 	return p.folder.DecideCustomers(func(book customers.Book) {
 		for id, begins := range recipientFrom {
-			if from != nil && begins > 0 && lastTerm(book, id).From > begins {
+			if datesEarlierSales(changes, from) && begins > 0 && lastTerm(book, id).From >= next {
 				book.Assign(id, customers.Term{From: *from, Name: book.Latest(id)}, now)
 			}
 		}
@@ -137,7 +142,7 @@ func (p *Pool) checkNoBuyerComesLater(changes []settings.Change, recipientsFrom 
 	for _, change := range changes {
 		if buyer := lastTerm(book, change.ValidatorID); change.Column == settings.FeeRecipient && !isSold[change.ValidatorID] && buyer.From > recipientsFrom {
 			return fmt.Errorf("a new fee recipient would begin in epoch %d, but its validator goes to %q only in epoch %d: "+
-				"say with --customers-from which epoch holds for the sale; nothing was changed", recipientsFrom, buyer.Name, buyer.From)
+				"say with --customers-from which epoch holds for that sale, in a run that changes no customer; nothing was changed", recipientsFrom, buyer.Name, buyer.From)
 		}
 	}
 	return nil

@@ -80,11 +80,8 @@ func (s *Sender) Quote(ctx context.Context, calls ...anchor.Call) error {
 		return err
 	}
 	quote, err := payer.Quote(ctx, calls...)
-	if errors.Is(err, wallet.ErrGasPrice) {
-		return fmt.Errorf("%w: wait, or raise --max-gas-price", err)
-	}
 	if err != nil {
-		return err
+		return withRemedy(err)
 	}
 	if s.Quoted != nil {
 		s.Quoted(Cost{Quote: quote, Transactions: len(calls)})
@@ -93,4 +90,12 @@ func (s *Sender) Quote(ctx context.Context, calls ...anchor.Call) error {
 		return fmt.Errorf("%w, or write the transactions for another wallet with --transactions FILE", err)
 	}
 	return nil
+}
+
+// withRemedy names the flag that ends a wallet's error, if one does.
+func withRemedy(err error) error {
+	if errors.Is(err, wallet.ErrGasPrice) {
+		return fmt.Errorf("%w: wait, or raise --max-gas-price", err)
+	}
+	return err
 }

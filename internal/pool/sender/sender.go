@@ -102,6 +102,7 @@ type ExportedError struct {
 	Transactions int
 	Expiry       duty.Epoch // zero if they never expire
 	IsLast       bool       // they complete the command, and another run would give its order anew
+	Earlier      error      // why a transaction of the folder's own account may do the same, if one may
 }
 
 func (e *ExportedError) Error() string {
@@ -115,6 +116,9 @@ func (e *ExportedError) Error() string {
 	}
 	if e.IsLast {
 		next = "That completes this command, so do not run it again: `splitkey pool status` shows when its record is final"
+	}
+	if e.Earlier != nil {
+		next += ". But " + e.Earlier.Error()
 	}
 	return fmt.Sprintf("nothing was sent: %s has %s%s. %s", e.Path, what, deadline, next)
 }
@@ -325,6 +329,7 @@ func (s *Sender) Export(ctx context.Context, expiry duty.Epoch, calls ...anchor.
 	if err != nil {
 		return err
 	}
+	earlier := s.cancelBeforeExport(ctx)
 	all := slices.Concat(s.exported, calls)
 	text, err := wallet.Export(chainID, all...)
 	if err != nil {
@@ -334,7 +339,7 @@ func (s *Sender) Export(ctx context.Context, expiry duty.Epoch, calls ...anchor.
 		return err
 	}
 	s.exported = all
-	return &ExportedError{Path: s.ExportTo, Transactions: len(all), Expiry: expiry}
+	return &ExportedError{Path: s.ExportTo, Transactions: len(all), Expiry: expiry, Earlier: earlier}
 }
 
 // HasSent reports whether the node may have got any of this command's records.

@@ -3,7 +3,6 @@ package sender
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/big"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -31,6 +30,11 @@ func (s *Sender) Sweep(ctx context.Context, to duty.Address, confirm func(balanc
 				return sent, err
 			}
 			isConfirmed = true
+		}
+		if err == nil && len(payer.PassedOver()) > 1 { // nodes want the balance to cover all that waits
+			err = payer.CancelPassedOver(ctx)
+		}
+		if err == nil {
 			sweep, err = payer.PlanSweep(ctx, to) // prices move while a person reads
 		}
 		if err == nil {
@@ -44,14 +48,12 @@ func (s *Sender) Sweep(ctx context.Context, to duty.Address, confirm func(balanc
 			}
 		case errors.Is(err, wallet.ErrNothingLeft):
 			return sent, nil
-		case errors.Is(err, wallet.ErrGasPrice):
-			return sent, fmt.Errorf("%w: wait, or raise --max-gas-price", err)
 		case errors.Is(err, wallet.ErrNonceUsed) && plans < mostSends:
 			if err := payer.CatchUpWithHead(ctx); err != nil {
 				return sent, err
 			}
 		default:
-			return sent, err
+			return sent, withRemedy(err)
 		}
 	}
 }

@@ -70,11 +70,7 @@ func (s *Sender) Until(ctx context.Context, judge func() (step string, done, tot
 		if done == total {
 			return nil
 		}
-		if err == nil {
-			s.Progress(step, done, total)
-		} else {
-			s.Progress(fmt.Sprintf("%s, but execution node %s fails or is behind", step, s.Node.Name()), done, total)
-		}
+		s.Progress(step+s.obstacle(err), done, total)
 		unrepaired := s.repair(ctx)
 		if err = errors.Join(s.read(ctx), unrepaired); err == nil {
 			lastGood = time.Now()
@@ -95,6 +91,19 @@ func (s *Sender) Until(ctx context.Context, judge func() (step string, done, tot
 	}
 }
 
+// obstacle returns the words that a step's progress gains from what holds it up, if anything does.
+func (s *Sender) obstacle(nodesFailure error) string {
+	for _, r := range s.open() {
+		if r.pending.TooDear() != nil && s.lacks(r) {
+			return fmt.Sprint(", but ", withRemedy(r.pending.TooDear()))
+		}
+	}
+	if nodesFailure != nil {
+		return fmt.Sprintf(", but execution node %s fails or is behind", s.Node.Name())
+	}
+	return ""
+}
+
 // repair looks after the first record that does not count at the head. Later ones may be void only for want of it.
 func (s *Sender) repair(ctx context.Context) error {
 	head := s.Log.Head()
@@ -108,7 +117,8 @@ func (s *Sender) repair(ctx context.Context) error {
 			if r.entry.Expiry == 0 || head.EpochAt(s.Log.HeadTime()) <= r.entry.Expiry {
 				return s.push(ctx, r)
 			}
-			s.giveUp(r, fmt.Errorf("no block has taken %s, and %w: run the command again", r.entry.Summary(), poolstate.ErrExpired))
+			expired := fmt.Errorf("no block has taken %s, and %w: run the command again", r.entry.Summary(), poolstate.ErrExpired)
+			s.giveUp(r, errors.Join(expired, withRemedy(r.pending.TooDear())))
 		default:
 			_, void := head.Try(s.unexpired(r.entry), time.Now())
 			if void != nil || !head.Wants(verdict.Header) || r.sends == mostSends {
@@ -151,7 +161,7 @@ func (s *Sender) push(ctx context.Context, r *Record) error {
 	}
 	// A node that follows the chain shows a record's expiry, after which the record cannot count any more.
 	if overdue := r.pending.CheckDue(); overdue != nil && (r.entry.Expiry == 0 || s.Log.CheckCurrent() != nil) {
-		return fmt.Errorf("%s: %w", r.entry.Summary(), overdue)
+		return fmt.Errorf("%s: %w", r.entry.Summary(), errors.Join(overdue, withRemedy(r.pending.TooDear())))
 	}
 	err := wallet.ErrNonceUsed
 	if r.pending.WasOffered() {

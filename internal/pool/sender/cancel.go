@@ -1,0 +1,45 @@
+package sender
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/splitkey/splitkey/internal/eth/wallet"
+)
+
+// slotsToCancel bounds what a thief of the payer's key can add to the time of an export.
+const slotsToCancel = 16
+
+// CancelPassedOver sees to it that no transaction of an earlier command lands after this one has planned without it.
+// It returns how many it has cancelled.
+func (s *Sender) CancelPassedOver(ctx context.Context) (cancelled int, _ error) {
+	if s.wallet == nil || !s.wallet.HasCaughtUp() {
+		if err := s.CatchUp(ctx); err != nil {
+			return 0, fmt.Errorf("it is not known whether a transaction of an earlier command still waits: %w", err)
+		}
+	}
+	if cancelled = len(s.wallet.PassedOver()); cancelled == 0 {
+		return 0, nil
+	}
+	s.Progress("cancelling the account's earlier transactions", 0, cancelled)
+	switch err := s.wallet.CancelPassedOver(ctx); {
+	case errors.Is(err, wallet.ErrNonceUsed):
+		return 0, errors.New("a transaction of AN EARLIER COMMAND HAS LANDED meanwhile: see `splitkey pool log`, and run this again")
+	case err != nil:
+		return 0, fmt.Errorf("a transaction of AN EARLIER COMMAND MAY STILL LAND, since it could not be cancelled: %w", withRemedy(err))
+	}
+	return cancelled, nil
+}
+
+// cancelBeforeExport keeps both wallets from paying for one order. Its failure must stop no export, which is how a pool
+// does without its payer.
+func (s *Sender) cancelBeforeExport(ctx context.Context) error {
+	if s.wallet == nil || !s.wallet.HasCaughtUp() {
+		return nil
+	}
+	ctx, stop := context.WithTimeout(ctx, slotsToCancel*s.slotLength())
+	defer stop()
+	_, err := s.CancelPassedOver(ctx)
+	return err
+}
