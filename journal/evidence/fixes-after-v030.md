@@ -13,7 +13,7 @@
 | Links and steps, later | Frames for leaves and for peers' tokens, which v0.3.0 drops, and fields for the witnesses' leases |
 | An operator's folder | `peers.tokens` is new, and a witness saves each opening that it hears of |
 | A backup | It has the old log, so v0.3.0 cannot restore one of a migrated pool |
-| A pool's folder | `ordered-here.json`, `orders.cbor` and `receipts.json` are new. Drafts, sheets and handovers have new optional fields |
+| A pool's folder | `ordered-here.json`, `orders.cbor` and `receipts.json` are new. Customers, drafts, sheets and handovers have new optional fields |
 
 ## Availability
 

@@ -52,7 +52,7 @@ func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 
 	var terms []customers.Term
 	var wasDoubted duty.Address
-	wasOwn := false
+	wasOwn, wasPayee := false, ""
 	for _, from := range begins {
 		recipient := r.FeeRecipient(v, from)
 		wasPools := slices.ContainsFunc(begins, func(e duty.Epoch) bool { return e <= max(from, v.Joined) && r.poolsRecipient(e) == recipient })
@@ -61,8 +61,15 @@ func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 		if wasPools && recipient != r.poolsRecipient(max(from, v.Joined)) {
 			doubted = recipient
 		}
-		if len(terms) > 0 && terms[len(terms)-1].Name == name && isOwn == wasOwn && doubted == wasDoubted {
+		payee := r.ownerOfRecipient(v, from)
+		if len(terms) > 0 && terms[len(terms)-1].Name == name && isOwn == wasOwn && doubted == wasDoubted && payee == wasPayee {
 			continue
+		}
+		if wasPayee = payee; payee != name {
+			if v.SellersTerms == nil {
+				v.SellersTerms = map[int32]string{}
+			}
+			v.SellersTerms[int32(len(terms))] = payee
 		}
 		if wasDoubted = doubted; doubted != (duty.Address{}) {
 			if v.DoubtedTerms == nil {
@@ -76,6 +83,15 @@ func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 		terms, wasOwn = append(terms, customers.Term{From: from, Name: name}), isOwn
 	}
 	v.Customers = terms
+}
+
+// ownerOfRecipient returns the customer of an epoch, or its seller while the fee recipient has not followed the sale.
+func (r *Roll) ownerOfRecipient(v *Validator, epoch duty.Epoch) string {
+	term := termAt(v.Customers, epoch)
+	for term > 0 && slices.Contains(v.Awaiting, v.Customers[term].From) && r.FeeRecipient(v, v.Customers[term].From-1) == r.FeeRecipient(v, epoch) {
+		term--
+	}
+	return v.customer(term)
 }
 
 // UnpaidBlock shows no payment to its fee recipient. Or it has UnprovenGwei, and may have paid more than is booked.
@@ -132,7 +148,11 @@ func (r *Report) ownFees() (map[string]int64, error) {
 	add := func(v *Validator, term int32, gwei int64) {
 		switch account, isDoubted := v.DoubtedTerms[term]; {
 		case slices.Contains(v.OwnTerms, term), isDoubted && slices.Contains(r.Owners.Customers, account):
-			sent[v.customer(term)] += gwei
+			payee, isSellers := v.SellersTerms[term]
+			if !isSellers {
+				payee = v.customer(term)
+			}
+			sent[payee] += gwei
 		case isDoubted && gwei != 0 && !slices.Contains(r.Owners.Pools, account):
 			doubted[account.String()] = true
 		}

@@ -40,6 +40,9 @@ type Validator struct {
 	Joined    duty.Epoch       // in which its first shares were dealt
 	Customers []customers.Term // oldest first, from epoch 0; or none
 	OwnTerms  []int32          // the terms of Customers in which it has a fee recipient of its own
+	// Awaiting is as in [customers.Entry]. SellersTerms are those of OwnTerms in which a former customer is still paid.
+	Awaiting     []duty.Epoch
+	SellersTerms map[int32]string
 	// DoubtedTerms are those in which it has a fee recipient that the pool has left.
 	DoubtedTerms map[int32]duty.Address
 	Members      [][]cluster.OperatorID // by generation; a stop has none
@@ -164,6 +167,7 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 			entry.Members = append(entry.Members, generation.Members)
 		}
 		if entry.Customers = book.Terms(v.ValidatorID); len(v.OwnPolicies) > 0 {
+			entry.Awaiting = book[v.ValidatorID].Awaiting
 			roll.splitTerms(&entry, head.PolicyChanges(v.ValidatorID), head.Policies)
 		}
 		roll.Validators[v.Position] = entry

@@ -90,7 +90,7 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 	if err != nil && !IsHandedOn(err) {
 		return first, err
 	}
-	return first, cmp.Or(p.changeCustomers(changes, from.Customers, next, first), err)
+	return first, cmp.Or(p.changeCustomers(changes, from.Customers, next, first, err == nil), err)
 }
 
 // datesEarlierSales reports whether an epoch is meant for the buyers of an earlier file, since this one has none.
@@ -99,7 +99,7 @@ func datesEarlierSales(changes []settings.Change, from *duty.Epoch) bool {
 }
 
 // changeCustomers begins a buyer with its validator's new fee recipient, since the seller's account is paid until then.
-func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next, policiesFrom duty.Epoch) error {
+func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next, policiesFrom duty.Epoch, isOrdered bool) error {
 	now, recipientFrom := time.Now(), map[manifest.Digest]duty.Epoch{}
 	for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.FeeRecipient }) {
 		recipientFrom[change.ValidatorID] = policiesFrom
@@ -126,6 +126,9 @@ func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next
 				book.Assign(id, customers.Term{From: begins, Name: change.To}, now)
 			default:
 				book.AssignFirst(id, change.To, begins, now)
+			}
+			if !isOrdered && recipientFrom[id] > 0 {
+				book.AwaitRecipient(id)
 			}
 		}
 	})

@@ -69,6 +69,9 @@ type Entry struct {
 	// AssumedUntil is the first epoch that somebody has named, in a copy of the book that had never heard of the validator.
 	// Another copy may know better whose the epochs before it are.
 	AssumedUntil duty.Epoch
+	// Awaiting has the first epochs of the terms that were to begin with a new fee recipient that was not yet ordered.
+	// Until it is, the chain pays the seller's.
+	Awaiting []duty.Epoch
 }
 
 // Book has each validator's history, by the validator's id. A nil Book can be read.
@@ -119,9 +122,54 @@ func (b Book) assign(validator manifest.Digest, term Term, surelyFrom duty.Epoch
 		surelyFrom = min(surelyFrom, former.AssumedUntil)
 	}
 	if terms := b.With(validator, term); !slices.Equal(terms, former.Terms) {
-		b[validator] = Entry{History{terms, max(now.UnixNano(), former.Changed+1)}, surelyFrom} // clocks differ
+		b[validator] = Entry{History{terms, max(now.UnixNano(), former.Changed+1)}, surelyFrom, former.Awaiting} // clocks differ
 	}
 }
+
+// AwaitRecipient notes that the fee recipient of a validator's last term is not yet ordered.
+func (b Book) AwaitRecipient(validator manifest.Digest) {
+	if entry := b[validator]; len(entry.Terms) > 1 {
+		entry.Awaiting = union(entry.Awaiting, entry.Terms[len(entry.Terms)-1].From)
+		b[validator] = entry
+	}
+}
+
+func union(epochs []duty.Epoch, more ...duty.Epoch) []duty.Epoch {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(epochs, more))))
+}
+
+// Awaited is an entry's Awaiting, as it is stored.
+type Awaited struct {
+	From       duty.Epoch        `codec:"1,from_epoch"`    // of the term
+	Validators []manifest.Digest `codec:"2,validator_ids"` // sorted
+}
+
+// Awaited returns the same list for the same book.
+func (b Book) Awaited() (all []Awaited) {
+	byEpoch := map[duty.Epoch][]manifest.Digest{}
+	for validator, entry := range b {
+		for _, from := range entry.Awaiting {
+			byEpoch[from] = append(byEpoch[from], validator)
+		}
+	}
+	for _, from := range slices.Sorted(maps.Keys(byEpoch)) {
+		all = append(all, Awaited{from, slices.SortedFunc(slices.Values(byEpoch[from]), byID)})
+	}
+	return all
+}
+
+// Await undoes Awaited.
+func (b Book) Await(all []Awaited) {
+	for _, awaited := range all {
+		for _, validator := range awaited.Validators {
+			entry := b[validator]
+			entry.Awaiting = union(entry.Awaiting, awaited.From)
+			b[validator] = entry
+		}
+	}
+}
+
+func byID(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
 
 // CheckNotBackdated fails if the last change among some validators holds only from after an epoch.
 // To give them the customers that they have, from that epoch, would change nothing and pass for a correction.
@@ -152,7 +200,6 @@ type Group struct {
 // Groups returns the same lists for the same book. The second has each group's AssumedUntil, or is nil if all are zero.
 func (b Book) Groups() (groups []Group, assumedUntil []duty.Epoch) {
 	places := map[string]int{}
-	byID := func(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
 	for _, validator := range slices.SortedFunc(maps.Keys(b), byID) {
 		entry := b[validator]
 		encoded := fmt.Sprint(entry.AssumedUntil, " ", string(codec.Marshal(&entry.History)))
@@ -204,10 +251,11 @@ func (b Book) Merge(other Book) {
 		if b[validator] = later; !isKnown || earlier.AssumedUntil >= later.AssumedUntil {
 			continue
 		}
-		b[validator] = Entry{History{earlier.Terms, later.Changed}, earlier.AssumedUntil}
+		awaiting := union(earlier.Awaiting, later.Awaiting...)
+		b[validator] = Entry{History{earlier.Terms, later.Changed}, earlier.AssumedUntil, awaiting}
 		for _, term := range later.Terms {
 			term.From = max(term.From, later.AssumedUntil)
-			b[validator] = Entry{History{b.With(validator, term), later.Changed}, earlier.AssumedUntil}
+			b[validator] = Entry{History{b.With(validator, term), later.Changed}, earlier.AssumedUntil, awaiting}
 		}
 	}
 }

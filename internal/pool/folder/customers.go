@@ -30,15 +30,21 @@ type signedCustomers struct {
 	Signature manifest.Signature `codec:"4,signature,unsigned"` // by that key
 	// AssumedUntil has, for each group, the epoch before which another copy's history counts over this one's.
 	AssumedUntil []duty.Epoch `codec:"100,assumed_until"`
-	Unknown      codec.Unknown
-	Original     codec.Original
+	// Awaited are the sales whose new fee recipient was only drafted. What the former one gets is charged to the seller.
+	Awaited  []customers.Awaited `codec:"101,awaited_recipients"`
+	Unknown  codec.Unknown
+	Original codec.Original
 }
 
 func (s *signedCustomers) isWhole(pool manifest.Digest) bool {
 	return s.Pool == pool && s.Signer.Signed(manifest.SignedDigest(customersFormat, *s), s.Signature)
 }
 
-func (s *signedCustomers) book() customers.Book { return customers.BookOf(s.Groups, s.AssumedUntil) }
+func (s *signedCustomers) book() customers.Book {
+	book := customers.BookOf(s.Groups, s.AssumedUntil)
+	book.Await(s.Awaited)
+	return book
+}
 
 // Customers returns what the folder and the store know together. hotKey is the one that the log names.
 func (f *Folder) Customers(hotKey manifest.Key) (customers.Book, error) {
@@ -121,10 +127,11 @@ func (f *Folder) updateCustomers(signer manifest.Key, replacesForeign bool, chan
 	if change(book); len(book) == 0 {
 		return nil
 	}
-	next := signedCustomers{Pool: f.Pool, Signer: manifest.KeyOf(f.hotKey)}
+	next := signedCustomers{Pool: f.Pool, Signer: manifest.KeyOf(f.hotKey), Awaited: book.Awaited()}
 	next.Groups, next.AssumedUntil = book.Groups()
 	isCurrent := func(one *signedCustomers) bool {
-		return one != nil && one.Signer == next.Signer && reflect.DeepEqual(one.Groups, next.Groups) && slices.Equal(one.AssumedUntil, next.AssumedUntil)
+		return one != nil && one.Signer == next.Signer && reflect.DeepEqual(one.Groups, next.Groups) &&
+			slices.Equal(one.AssumedUntil, next.AssumedUntil) && reflect.DeepEqual(one.Awaited, next.Awaited)
 	}
 	if isCurrent(copies[0]) && isCurrent(copies[1]) {
 		return nil

@@ -1,0 +1,58 @@
+package virtual_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/big"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/settings"
+)
+
+func TestABuyerWhoseRecipientIsOrderedLateIsNotChargedTheSellersFees(t *testing.T) {
+	t.Parallel()
+	const scenario = "{validators: 1, slots_per_epoch: 4, slots: 152, own_blocks: true, proposal_share: 0.5}"
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		h, owners := &poolHistory{Network: n}, map[duty.Address]string{{0x44}: "seller", {0x55}: "buyer"}
+		fileFor := func(account duty.Address) string {
+			return fmt.Sprintf("pubkey,customer,fee_recipient\n%v,%s,%v", n.Pool.Keys()[0], owners[account], account)
+		}
+		n.RunTo(1)
+		h.applySettings(fileFor(duty.Address{0x44}), nil)
+		n.RunTo(29)
+		sale := fileFor(duty.Address{0x55})
+		h.do(func(ctx context.Context, p *coordinator.Pool) {
+			p.Payment.ExportTo = filepath.Join(n.T.TempDir(), "never-sent.json")
+			changes := must(settings.Compare(strings.NewReader(sale), must(p.Settings(ctx)))).Changes
+			if _, err := p.ApplySettings(ctx, changes, coordinator.SettingsEpochs{}); !coordinator.IsHandedOn(err) {
+				n.T.Fatal(err)
+			}
+		})
+		n.RunTo(109) // after the epoch for which that was written
+		h.applySettings(sale, nil)
+		n.RunTo(151)
+
+		r := reportAccounts(n, n.T.TempDir(), epochQuery(accounts.ByCustomer, epochAt(n, 0), epochAt(n, 132)))
+		got, want := map[string]int64{}, map[string]int64{}
+		for _, block := range must(n.Lab.Books(n.T.Context(), r.From, r.To)).Proposals {
+			if owner := owners[block.FeeRecipient]; owner != "" {
+				want[owner] += new(big.Int).Quo(block.Wei, big.NewInt(1e9)).Int64()
+			}
+		}
+		for _, row := range must(r.Payouts(accounts.Fees{})).Rows {
+			if row.Role == accounts.CustomerRole {
+				got[row.Name] = row.OwnRecipient
+			}
+		}
+		if len(want) != 2 || !maps.Equal(got, want) {
+			n.T.Errorf("the payouts charge %v, and the chain has sent %v", got, want)
+		}
+	})
+}
