@@ -1,17 +1,17 @@
 # M165: A thief of the hot key holds up a move with eight attempts
 
-**Status.** Fixed for a command that has the guardian's keys. Open for one that has not. The release with witnesses did not have it.
+**Status.** Fixed for a command that has the guardian's keys or a signed draft. Open for one that has only the hot key, where no fix is possible. The release with witnesses did not have it.
 
 **What happens.** The thief deals an open move eight times, and logs no switch. Each new member then keeps eight pending shares of that key under that hot key, and refuses a ninth.
 The owner's command fails, and names both cures: to wait until those shares expire, or `pool hot-key`. Only the second lasts. The old members sign on.
 
 **Cause.** A member could not tell the thief from the owner. It must keep each share whose switch could still land: nothing undoes a switch, so a dropped share could strand the key.
-A higher bound only costs the thief more attempts, and none lets it fill the vault. To drop a share with which the member has made no proof does not help, since the thief can ask for each proof.
 
-**Fix.** A command with the guardian's keys signs each session with them. A member counts those attempts apart.
+**Fix.** The guardian signs a fresh key along with its last mandate, and that key signs each session. A member counts those attempts apart. A draft carries such a key, and `pool sign` signs it. It never enters the log, orders nothing, and ends with the guardian's next mandate.
+The first fix had the guardian sign each session, which an offline guardian cannot.
 
-**What is left.** `pool apply` and the auto-replacer hold nothing that a thief of the folder lacks, so no member can tell the two apart.
+**What is left, and why.** The auto-replacer holds nothing that a thief of its folder lacks. So the thief can run the same program, and stop each run just before it sends the switch. A member must then keep each share until it expires, and cannot tell the owner's next run from the thief's. With any bound on its vault it must refuse both. With none the thief fills the disk, which stops other pools too.
 
-**Cost.** For each session and guardian key, one signature, and one check by each party. One more field in a request and in a pending share, which v0.3.0 ignores. A pool can make a member keep sixteen such shares of a key, in place of eight.
+**Cost.** For each session, one signature more than the guardian has keys, and up to their square in checks by each party. More fields in a draft, a request and a pending share, which v0.3.0 ignores. It has room for five signatures, so a guardian that takes more backs nothing. A pool can make a member keep sixteen such shares of a key, in place of eight.
 
-**Tests.** `TestAThiefsAttemptsDoNotBlockANewcomer`. `TestEachCureForAThiefsAttemptsWorks` follows both cures. Expected to fail: `TestAThiefsAttemptsDoNotBlockAnOfflineGuardiansMove`.
+**Tests.** `TestAThiefsAttemptsDoNotBlockANewcomer`, `TestAThiefsAttemptsDoNotBlockAnOfflineGuardiansMove` and `TestABackingServesNoOtherSessionAndEndsWithTheNextMandate`. `TestEachCureForAThiefsAttemptsWorks` follows both cures. Expected to fail: `TestAThiefsAttemptsDoNotBlockAMoveWithOnlyTheHotKey`.

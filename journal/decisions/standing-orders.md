@@ -24,7 +24,7 @@ Testers found a gap after each: [L691](../bugs/L691.md), [W693](../bugs/W693.md)
 - A job can wait before its order is in the book. It then fails if its keys were dropped or given up after its request's time.
 - The folder and its store each have a copy, and an end in either counts.
 
-A discard with no guardian can write nothing to the log. It binds the folders that share its store, as it does for any plan.
+A discard with no guardian writes [a memo](../bugs/P1422.md) in place of the cancellation. `model/chainlog/discards.go` has these rules.
 
 ## Cost
 

@@ -9,6 +9,7 @@
 | What | Change |
 |---|---|
 | The lane | A migration ends in a void record, [the epilogue](../decisions/epilogue.md) |
+| The lane, later | A discard of dropped keys with no guardian writes a void record: [P1422](../bugs/P1422.md) |
 | Links and steps | A keeper's token, a field for a sighting, and the steps `list-dropped` and `offer-old-log` |
 | Links and steps, later | Frames for leaves and for peers' tokens, which v0.3.0 drops, and fields for the witnesses' leases |
 | An operator's folder | `peers.tokens` is new, and a witness saves each opening that it hears of |
@@ -26,6 +27,8 @@
 - Plans that follow a reshuffle take an fsync in each slot of that epoch: [M15](../bugs/M15.md).
 - After a split, a dead leader whose clock was behind costs a short round: [M1162](../bugs/M1162.md).
 - Beside f + 1 members on v0.2.0, blobs that come in their last 750 ms get no vote: [M151](../bugs/M151.md).
+- To abandon a ceremony in its last step takes the guardian and a refresh: [P940](../bugs/P940.md).
+- A delegated `pool create` waits five minutes before it exchanges a silent member: [P911](../bugs/P911.md).
 - A start after a hung worker counts as a reboot.
 - One unreadable log holds up its operators' imports for other pools.
 - An operator asks for its node's sync status again before it signs.

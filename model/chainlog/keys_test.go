@@ -12,3 +12,13 @@ func TestPledges(t *testing.T) {
 		{erasesBesideTaker: true}: unspoiled,
 	})
 }
+
+func TestDiscards(t *testing.T) {
+	expectAll(t, madeAfterADrop, map[discards]string{
+		{discardStaysHome: true}: staysDiscarded,
+		{discardUnread: true}:    staysDiscarded,
+		{needsNoOrder: true}:     staysDiscarded,
+		{barDiscards: true}:      staysOrdered,
+		{memoCountsAgain: true}:  staysOrdered,
+	})
+}

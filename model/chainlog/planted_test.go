@@ -11,6 +11,13 @@ import (
 // planted names, for each control, the mutant that weakens the same rule in the code. `make mutants` shows that a test
 // catches each.
 var planted = map[string]string{
+	// Orders and discards.
+	"discardStaysHome": "discard-stays-in-its-folder",
+	"discardUnread":    "discard-in-the-log-is-unread",
+	"needsNoOrder":     "dropped-key-needs-no-order",
+	"barDiscards":      "bar-counts-as-a-discard",
+	"memoCountsAgain":  "memo-counts-again",
+
 	// The end of a ceremony.
 	"erasesUnreshared":  "pledge-is-erased-before-a-resharing",
 	"takesOneWord":      "pledge-takes-any-certificate-after-a-resharing",
@@ -196,7 +203,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{pledges{}, world{}, imports{}, rivals{}, sightings{}, openings{}, successions{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, standings{}, lineages{}} {
+	for _, m := range []any{discards{}, pledges{}, world{}, imports{}, rivals{}, sightings{}, openings{}, successions{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, standings{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

@@ -162,8 +162,8 @@ Withdraw every mandate to create, import, reshare or stop that has no switch in 
 Give up each new key that a lost share or a silent member leaves with no deposit.
 An import that has its switch stays, and signs: if one is unfinished, the command names it and fails.
 No share is erased. Only what the log has takes the guardian.
-Unmade keys that a bar, a replacement or a revocation has dropped are given up too. With --guardian or --draft, that
-cancels their mandates in the log, and so binds every folder and backup. With neither, it binds those that share the store.`,
+Unmade keys that a bar, a replacement or a revocation has dropped are given up too. That takes a record, which binds
+every folder and backup. A plan that was never ordered is given up only in the folders that share the store.`,
 		Args: cobra.NoArgs,
 	}
 	o.mandateFlags(cmd)

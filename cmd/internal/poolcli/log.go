@@ -140,9 +140,12 @@ func (p openPool) describeEvent(event logcopy.Event, names operatorNames) logged
 	if state.Time != 0 {
 		e.Time, e.Epoch = state.Time.Time().UTC(), state.EpochAt(state.Time.Time())
 	}
-	if event.IsEpilogue {
+	switch {
+	case event.IsEpilogue:
 		e.Kind, e.Summary = "epilogue", "the epilogue of the witnesses' log"
-	} else if event.Void != nil {
+	case event.Memo != nil:
+		e.Kind, e.Summary = "memo", "a discard of the keys that the log had dropped from "+cli.Counted(len(event.Memo.Discarded), "mandate")
+	case event.Void != nil:
 		e.Void = event.Void.Error()
 	}
 	if entry == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // The steps that come before a switch's record, in their order. They take the hot key. A session lives in the operator's
@@ -53,9 +54,10 @@ type GenerationName struct {
 type Opening struct {
 	dkg.Session `codec:"1,session"` // the session to join
 	Import      *dkg.Deal           `codec:"2,import_deal"` // the staker's deal, for an import
-	// Backing has the guardian's signatures on this very session, if its keys are at hand. They show that it is no thief's.
-	Backing []mandate.Signature `codec:"160,backing"`
-	Unknown codec.Unknown
+	// Backing shows that the session is no thief's. A command has one from the guardian's keys, or from a signed draft.
+	Backing         *mandate.Backing   `codec:"161,backing"`
+	BackerSignature manifest.Signature `codec:"162,backer_signature"` // by that key, on this very session
+	Unknown         codec.Unknown
 }
 
 func (o *Opening) backed() manifest.Digest {
@@ -63,16 +65,16 @@ func (o *Opening) backed() manifest.Digest {
 	return sha256.Sum256(append([]byte("splitkey: the guardian backs this session"), session[:]...))
 }
 
-// Back adds the signatures of some of the guardian's keys.
-func (o *Opening) Back(guardianKeys []ed25519.PrivateKey) {
-	for _, key := range guardianKeys {
-		o.Backing = append(o.Backing, mandate.Signature{Key: mandate.Ed25519(manifest.KeyOf(key)), Signature: manifest.Sign(key, o.backed())})
+// Back signs the session. The backer may be nil.
+func (o *Opening) Back(backer *mandate.Backer) {
+	if backer != nil {
+		o.Backing, o.BackerSignature = &backer.Backing, manifest.Sign(ed25519.NewKeyFromSeed(backer.Seed[:]), o.backed())
 	}
 }
 
-// IsBackedBy reports whether a guardian's quorum has signed the session.
-func (o *Opening) IsBackedBy(guardian manifest.Guardian) bool {
-	return len(o.Backing) > 0 && mandate.CheckQuorum(o.backed(), o.Backing, guardian) == nil
+// IsBacked reports whether a log's guardian backs the session.
+func (o *Opening) IsBacked(log *poolstate.State) bool {
+	return o.Backing != nil && o.Backing.Key.Signed(o.backed(), o.BackerSignature) && o.Backing.Holds(log.Guardian, log.LastMandate)
 }
 
 // Joining is an operator's answer to an Opening.

@@ -40,6 +40,8 @@ type File struct {
 	WholeTopUp bool `codec:"103,whole_top_up"`
 	// DeadEnd comes with a draft of `pool migrate`. The guardian signs it too, and `pool apply` puts it into the epilogue.
 	DeadEnd *poollog.Decided `codec:"110,dead_end"`
+	// Backer comes with a draft that opens moves. It never enters the log, so a thief of the hot key lacks it.
+	Backer  *mandate.Backer `codec:"111,backer"`
 	Unknown codec.Unknown
 }
 
@@ -108,6 +110,9 @@ func (f File) Text() []byte { return format.EncodeText(&f) }
 // It keeps the seals of other keys, since a machine with no log cannot tell whether its own key is the guardian's.
 func (f *File) Sign(guardian ed25519.PrivateKey) error {
 	mandate.SignAll(f.Mandates, guardian)
+	if f.Backer != nil {
+		f.Backer.Sign(guardian, f.Mandates[len(f.Mandates)-1].Digest())
+	}
 	f.Notices = slices.DeleteFunc(slices.Clone(f.Notices), func(sealed Sealed) bool {
 		sealer, _ := lane.ClaimedSealer(anchor.Header{Seal: sealed.Seal})
 		return sealer == lane.Ed25519Sealer(manifest.KeyOf(guardian))

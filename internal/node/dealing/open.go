@@ -59,7 +59,7 @@ func (s *Sessions) Open(log poolstate.Tips, openings []keyapi.Opening) ([]keyapi
 		}
 	}
 	keyenv.InParallel(d.Env, joined, func(i int) (none keyapi.None, _ error) {
-		refusals[i] = s.join(&openings[i], log.Head.Guardian, secrets[i], &answers[i])
+		refusals[i] = s.join(&openings[i], log.Head, secrets[i], &answers[i])
 		return none, nil
 	})
 	d.logOpenings(log.Head, openings, answers, refusals)
@@ -107,7 +107,7 @@ func (d *Dealer) checkLeaver(head *poolstate.State, move *poolstate.OpenMove) er
 	return d.CheckSuspected(head, move.Leaver)
 }
 
-func (s *Sessions) join(o *keyapi.Opening, guardian manifest.Guardian, secret *tbls.SecretKey, answer *keyapi.Joining) error {
+func (s *Sessions) join(o *keyapi.Opening, head *poolstate.State, secret *tbls.SecretKey, answer *keyapi.Joining) error {
 	p, err := dkg.NewParticipant(o.Session, s.dealer.self.ID, s.dealer.ShareDB.Contents().Identity, secret)
 	if err == nil && o.Import != nil {
 		err = p.Receive(dkg.PoolDealer, *o.Import)
@@ -116,7 +116,7 @@ func (s *Sessions) join(o *keyapi.Opening, guardian manifest.Guardian, secret *t
 		answer.Deals = p.Deals()
 		answer.Requests, err = p.Requests()
 	}
-	if err == nil && !s.add(&session{p, o.IsBackedBy(guardian)}) {
+	if err == nil && !s.add(&session{p, o.IsBacked(head)}) {
 		err = errors.New("it was opened before, or too many others are open")
 	}
 	return err

@@ -24,6 +24,7 @@ func (p *Pool) Apply(ctx context.Context, signed *mandatefile.File) error {
 	if err := c.read(); err != nil {
 		return err
 	}
+	p.draftsBacker = signed.Backer
 	err := c.enactRest(signed)
 	if errors.Is(err, poolstate.ErrStale) { // another run may just have sent the same file
 		err = c.enactRest(signed)

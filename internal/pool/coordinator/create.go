@@ -216,7 +216,7 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 
 // Discard gives up all that is ordered and has no switch yet: the plan, and each open move. It also gives up each new key
 // that has lost a share, or a member, before it got its deposit. It returns how many validators that concerns.
-// With the guardian, it cancels the mandates of dropped keys, so that no other folder or backup orders those again.
+// It tells the log of the dropped keys too, so that no other folder or backup orders those again.
 func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	c, err := p.begin(ctx)
 	if err != nil {
@@ -247,7 +247,13 @@ func (p *Pool) Discard(ctx context.Context) (count int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	return unlogged + count, c.endOrders(standing)
+	if err := c.endOrders(standing); err != nil {
+		return 0, err
+	}
+	if err := c.announceDiscard(); err != nil {
+		return unlogged + count, fmt.Errorf("this folder has given up its orders, but another folder or a backup may still order the dropped keys: %w", err)
+	}
+	return unlogged + count, nil
 }
 
 // lostKeys returns the validator ids of those of some validators that may be given up.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
@@ -9,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
 )
 
 // This file reads from the log's records what has become of the new keys that its state has forgotten.
@@ -27,6 +29,7 @@ func (p *Pool) drops(matters func(validatorID manifest.Digest) bool) (drops []dr
 	}
 	var ordered []manifest.Digest
 	var before *poolstate.State
+	isNoted := map[manifest.Digest]bool{} // anybody can copy a memo
 	for event, err := range p.Events() {
 		if err != nil {
 			return nil, err
@@ -49,6 +52,11 @@ func (p *Pool) drops(matters func(validatorID manifest.Digest) bool) (drops []dr
 		case len(order.Cancel) > 0:
 			for _, d := range filter(drops, func(d drop) bool { return slices.Contains(order.Cancel, d.mandate) && !before.Cancelled(d.mandate) }) {
 				add(d.validatorID, d.mandate, true)
+			}
+		case event.Memo != nil:
+			for _, d := range filter(drops, func(d drop) bool { return slices.Contains(event.Memo.Discarded, d.mandate) && !isNoted[d.mandate] }) {
+				add(d.validatorID, d.mandate, true)
+				isNoted[d.mandate] = true
 			}
 		case before != nil && after.Count() < before.Count():
 			for _, id := range ordered {
@@ -92,24 +100,56 @@ func (p *Pool) revivable() (mandates []manifest.Digest, _ error) {
 	return slices.DeleteFunc(slices.Compact(mandates), p.State().Cancelled), err
 }
 
+// announceDiscard tells every folder and backup, with no guardian, that the dropped keys are given up.
+func (c *command) announceDiscard() error {
+	mandates, err := c.revivable()
+	if err != nil || len(mandates) == 0 {
+		return err
+	}
+	var calls []anchor.Call
+	for part := range slices.Chunk(mandates, mandate.MaxItems) {
+		record, err := (&logcopy.Memo{Discarded: part}).Write(c.State().Lane, c.folder.HotKey())
+		if err != nil {
+			return err
+		}
+		calls = append(calls, record.Call())
+	}
+	if err := c.sender.Transact(c.ctx, "discard", calls...); err != nil {
+		return err
+	}
+	sent := c.State()
+	if err := c.awaitFinal(func(s *poolstate.State) bool { return s.Records >= sent.Records && c.log.Has(sent) }); err != nil {
+		return err
+	}
+	if mandates, err = c.revivable(); err == nil && len(mandates) > 0 {
+		return errors.New("the log lacks the discard: run this again")
+	}
+	return err
+}
+
 func isUndealtByDelegate(v *validator) bool { return v.ByDelegate() && v.Newest() == nil }
 
 func (p *Pool) wasEverOrdered(matches func(validatorID manifest.Digest) bool) (bool, error) {
-	return p.hasMandate(0, func(m *mandate.Mandate) bool {
+	return p.hasBody(0, func(body []byte) bool {
+		m := p.orderIn(body)
 		return m.Create != nil && slices.ContainsFunc(m.Create.Keys, func(key mandate.NewKey) bool { return matches(key.ValidatorID) })
 	})
 }
 
-// hasMandate reports whether any record from some time on, even a void one, has such a mandate.
+// orderIn returns the order of the mandate in a record's body, which is empty if there is none.
+func (p *Pool) orderIn(body []byte) (none mandate.Order) {
+	if entry, err := poolstate.ReadEntry(p.State().Lane, body); err == nil && entry.Mandate != nil {
+		return entry.Mandate.Order
+	}
+	return none
+}
+
+// hasBody reports whether any record from some time on, even a void one, has such a body.
 // That spares most callers a fold of the log.
-func (p *Pool) hasMandate(from mandate.Moment, matches func(*mandate.Mandate) bool) (bool, error) {
+func (p *Pool) hasBody(from mandate.Moment, matches func(body []byte) bool) (bool, error) {
 	records, err := p.log.Records(p.State())
 	clock := anchor.NewClock(p.State().Definition.SpecWithGenesis(p.State().Genesis()))
 	return err == nil && slices.ContainsFunc(records, func(r lane.Record) bool {
-		if mandate.MomentOf(clock.Moment(r.Header.Time)) < from {
-			return false
-		}
-		entry, err := poolstate.ReadEntry(p.State().Lane, r.Body)
-		return err == nil && entry.Mandate != nil && matches(entry.Mandate)
+		return mandate.MomentOf(clock.Moment(r.Header.Time)) >= from && matches(r.Body)
 	}), err
 }

@@ -17,11 +17,23 @@ import (
 
 func (c *command) newRunner() *keyjob.Runner {
 	r := &keyjob.Runner{
-		Folder: c.folder, Log: c.log, Sender: c.sender, Caller: c.Caller, Guardian: c.signingKeys(),
+		Folder: c.folder, Log: c.log, Sender: c.sender, Caller: c.Caller, Backer: c.backer,
 		Without: c.options.Without, Pace: c.FirstBatch, Progress: c.Progress,
 		AtOnce: c.AtOnce, Retire: c.signDeposits, ManyBatches: c.keepConnections,
 	}
 	return r.Begin(c.silent)
+}
+
+// backer returns what shows the members that the command is no thief's, or nil.
+func (c *command) backer() *mandate.Backer {
+	if !c.HasQuorum() {
+		return c.draftsBacker
+	}
+	backer := mandate.NewBacker()
+	for _, key := range c.signingKeys() {
+		backer.Sign(key, c.State().LastMandate)
+	}
+	return backer
 }
 
 // finish waits for the command's switches, unless it has failed already. In any case it publishes what is done.

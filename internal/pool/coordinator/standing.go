@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
 )
 
 // This file says which orders for new validators stand. The log can drop a key that has no shares yet: a retirement, a
@@ -110,8 +111,11 @@ func (c *command) discardOf(order folder.Order) (*drop, error) {
 	if c.State().Time <= order.Since || !slices.ContainsFunc(order.ValidatorIDs, c.isLacking) {
 		return nil, nil
 	}
-	mayDiscard := func(m *mandate.Mandate) bool { return len(m.Withdraw)+len(m.Cancel) > 0 }
-	if has, err := c.hasMandate(order.Since+1, mayDiscard); !has {
+	mayDiscard := func(body []byte) bool {
+		m := c.orderIn(body)
+		return len(m.Withdraw)+len(m.Cancel) > 0 || logcopy.ReadMemo(c.State().Lane, body) != nil
+	}
+	if has, err := c.hasBody(order.Since+1, mayDiscard); !has {
 		return nil, err
 	}
 	drops, err := c.dropsOf(order)

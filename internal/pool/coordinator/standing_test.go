@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
@@ -249,5 +251,50 @@ func TestALostPlanRevivesNoDiscardedBatchOfItsName(t *testing.T) {
 		w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{Batch: "a", Compounding: true}))
 		w.reopen(folder.StoreFile)
 		w.refused(`no batch "a" is planned`, lastError(w.pool.CreateBatch(w.Context(), "a")))
+	})
+}
+
+func TestADiscardWithNoGuardianBindsEveryFolder(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.halfBatch()
+		w.ok(w.pool.Bar(w.Context(), []id{4}))
+		must(w.openOffline(w.copyFolder("other", folder.KeyFile)).Discard(w.Context()))
+		w.sendGuardianAway()
+		records := w.laneLength()
+		w.done(w.pool.Create(w.Context()))
+		w.refused("has given up 1 of the 2", lastError(w.pool.CreateBatch(w.Context(), "a")))
+		w.equal("what a second discard finds, records and deposits",
+			[]int{must(w.pool.Discard(w.Context())), w.laneLength(), len(w.deposits("pool"))}, []int{0, records, 1})
+	})
+}
+
+func TestNoStrangersMemoEndsAnOrder(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.halfBatch()
+		w.ok(w.pool.ReadLog(w.Context()))
+		memo := logcopy.Memo{Discarded: []manifest.Digest{w.pool.State().InOrder()[0].Open.Mandate}}
+		w.ok(w.pool.Bar(w.Context(), []id{4}))
+		w.ledger.Submit(must(memo.Write(w.pool.State().Lane, w.nodes[1].identity)).Call())
+		w.pass(1)
+		w.sendGuardianAway()
+		w.createBatch("a", 2)
+	})
+}
+
+func TestACopyOfADiscardsMemoEndsNoLaterOrder(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.delegate(delegation(9, 0))
+		w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{Batch: "a"}))
+		w.at("sending", 1, w.nodes[4].kill)
+		must(w.pool.Create(w.Context()))
+		memo := logcopy.Memo{Discarded: []manifest.Digest{w.theValidator().Open.Mandate}}
+		w.reopen()
+		w.ok(w.pool.Bar(w.Context(), []id{4}))
+		w.sendGuardianAway()
+		w.equal("discarded", must(w.pool.Discard(w.Context())), 1)
+		w.equal("planned anew", must(w.planBatch("a", 1)), true)
+		w.ledger.Submit(must(memo.Write(w.pool.State().Lane, w.pool.Folder().HotKey())).Call())
+		w.pass(1)
+		w.createBatch("a", 1)
 	})
 }

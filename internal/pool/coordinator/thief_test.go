@@ -178,6 +178,38 @@ func TestAThiefsAttemptsDoNotBlockANewcomer(t *testing.T) {
 }
 
 func TestAThiefsAttemptsDoNotBlockAnOfflineGuardiansMove(t *testing.T) {
+	shape{operators: 5, capacity: 1}.run(t, func(w *world) {
+		w.create(four)
+		w.sendGuardianAway()
+		file := w.signOffline(errorOf(w.pool.Replace(w.Context(), 4, 5)))
+		w.ok(w.pool.Apply(w.Context(), file))
+		for range 10 {
+			_, _ = w.dealAsThief(w.openSession())
+		}
+		w.done(w.pool.ResumeOrdered(w.Context(), file.Mandates...))
+	})
+}
+
+func TestABackingServesNoOtherSessionAndEndsWithTheNextMandate(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.create(four)
+		w.sendGuardianAway()
+		file := w.signOffline(errorOf(w.pool.Replace(w.Context(), 4, 5)))
+		w.ok(w.pool.Apply(w.Context(), file))
+		owners, unsigned := keyapi.Opening{Session: w.openSession()}, keyapi.Opening{Session: w.openSession()}
+		owners.Back(file.Backer)
+		unsigned.Back(mandate.NewBacker())
+		copied := owners
+		copied.Attempt[0]++
+		log := w.pool.State()
+		w.equal("backed", []bool{owners.IsBacked(log), unsigned.IsBacked(log), copied.IsBacked(log)}, []bool{true, false, false})
+		w.reopen()
+		w.ok(w.pool.Bar(w.Context(), []id{4}))
+		w.equal("backed after the next mandate", owners.IsBacked(w.pool.State()), false)
+	})
+}
+
+func TestAThiefsAttemptsDoNotBlockAMoveWithOnlyTheHotKey(t *testing.T) {
 	known.Bug(t, "M165", "whose switches have yet to expire")
 	shape{operators: 5, capacity: 1}.run(t, func(w *world) {
 		w.spendAMovesAttempts()

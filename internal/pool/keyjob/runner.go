@@ -3,7 +3,6 @@ package keyjob
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"maps"
 	"slices"
@@ -54,8 +53,8 @@ type Runner struct {
 	Sender *sender.Sender
 	// Caller returns a caller with the hot key, and with the head's operators.
 	Caller func() calls.Caller
-	// Guardian has those of the guardian's keys that are at hand. They back each session.
-	Guardian []ed25519.PrivateKey
+	// Backer returns what backs a session now, or nil.
+	Backer func() *mandate.Backer
 	// Without lists members that may be left with no share, though their committee then bears fewer faults.
 	Without []cluster.OperatorID
 	// Importing says that the command has the whole keys, whose owner must hear if they may sign in spite of a failure.

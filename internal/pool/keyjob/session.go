@@ -106,7 +106,7 @@ func (a *attempt) newSession(j *Job, expiry duty.Epoch) (_ *session, err error) 
 		}
 	}
 	s.Coordinator, s.opening = dkg.NewCoordinator(terms), keyapi.Opening{Session: terms}
-	s.opening.Back(a.Guardian)
+	s.opening.Back(a.Backer())
 	return s, nil
 }
 

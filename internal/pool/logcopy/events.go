@@ -1,10 +1,12 @@
 package logcopy
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
@@ -16,6 +18,8 @@ type Event struct {
 	Final bool
 	// IsEpilogue says that the record is void by design: see poollog.Epilogue.
 	IsEpilogue bool
+	// Memo is set for one that the hot key has sealed. That record is void by design too.
+	Memo *Memo
 }
 
 // Events folds the log again, and yields each record up to the head. An error is the last that it yields.
@@ -56,6 +60,10 @@ func (c *Copy) eventAfter(state *poolstate.State, copies map[duty.Root]int) (eve
 	})
 	if err != nil {
 		return event, fmt.Errorf("record %d: %w", state.Records+1, explain(err))
+	}
+	sealer, _ := lane.ClaimedSealer(record.Header)
+	if errors.Is(event.Void, poolstate.ErrUnreadable) && sealer == lane.Ed25519Sealer(state.HotKey.Key) { // so the seal holds
+		event.Memo = ReadMemo(state.Lane, record.Body)
 	}
 	return event, nil
 }

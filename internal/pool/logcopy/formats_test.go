@@ -6,4 +6,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/samples"
 )
 
-func TestSamplesAreRead(t *testing.T) { samples.CheckFilled(t, snapshotFormat) }
+func TestSamplesAreRead(t *testing.T) {
+	samples.CheckFilled(t, snapshotFormat)
+	samples.CheckFilled(t, memoFormat)
+}
