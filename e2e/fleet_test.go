@@ -53,6 +53,13 @@ type fleet struct {
 }
 
 func newFleet(t *testing.T, release string) *fleet {
+	f := newFleetWithNoKeys(t, release)
+	f.addKeys(release)
+	f.beginCounting()
+	return f
+}
+
+func newFleetWithNoKeys(t *testing.T, release string) *fleet {
 	t.Parallel()
 	takeTurnFor(t, walkThroughWork, 5*time.Minute)
 	f := &fleet{stage: &stage{T: t, dir: t.TempDir(), group: must(machine.NewGroup()), running: map[string]*machine.Process{}}}
@@ -84,8 +91,6 @@ func newFleet(t *testing.T, release string) *fleet {
 	}
 	f.start(release, released.Operators...)
 	f.guarded(release, "add", "erin/record.json")
-	f.addKeys(release)
-	f.beginCounting()
 	return f
 }
 
