@@ -10,4 +10,4 @@
 
 **Cost.** The first restart after a vouch needs the whole start check.
 
-**Test.** `TestAProvenStartEndsAVouch`.
+**Test.** `TestAProvenStartEndsAVouch`, and the control `passOutlastsVouch` in `model/startcheck`.

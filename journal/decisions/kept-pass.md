@@ -13,6 +13,6 @@
 | The stamp has the epoch of the last limit or halt | Taken. Every handover passes through `Guard.CheckSigningLimit`, even with an empty vault, so one line covers them all. It holds in 100,000 walks each for f = 1 and 2 |
 | The TPM holds that epoch too | No. A copy on another machine cannot plan, but it can hand over |
 
-**What the first sketch lacked.** A vouch passes a generation only until the view shows a switch. A crash would have made that pass permanent. So a kept pass ends at a switch that was due by the keeper's epoch. A later switch does not end it, which is what [M185](../bugs/M185.md) needs.
+**What the first sketch lacked.** A vouch passes a generation only until the view shows a switch. A crash would have made that pass permanent. So a kept pass ends at a switch that was due by the keeper's epoch. A later switch does not end it, which is what [M185](../bugs/M185.md) needs. Nor does one that came due after the pass was given: [M1424](../bugs/M1424.md).
 
 **What it adds to an open bug.** A copy that nobody remembers ([S578](../bugs/S578.md)) may have handed over, and the returning worker then signs on until it learns of the certificate.

@@ -1687,8 +1687,9 @@ The same reader went through what had been weakened, or not read again, from `94
 | The `-adapted.py` copies of `undone-policy-…`, `corrected-policy-…`, `sale-keeps-…` and `new-recipient-…` | Each original ends in a refusal that asks for a flag. The copy gives that flag, and checks the same amounts | none yet |
 | The simulated execution node | Refuses a transaction that the account cannot pay beside its others that wait | none yet |
 
-## With the fix of M165
+## With the fixes of M165 and M1424
 
 | Test | Change | Second reader |
 |---|---|---|
 | `TestAThiefsAttemptsDoNotBlockAnOfflineGuardiansMove` | It had no draft. Its body and its mark are now `…AMoveWithOnlyTheHotKey`, and the name went to a test with one | none yet |
+| The slashing store's samples; `newFleet` | Their literals have [M1424](../bugs/M1424.md)'s new field, as zero; it is split in two | none yet |

@@ -30,6 +30,8 @@ func TestNoGenerationSignsBesideALaterOne(t *testing.T) {
 		"vouchForStoreAlone": {vouchForStoreAlone: true},
 		"passOutlastsLimit":  {passOutlastsLimit: true},
 		"passByAnyPlan":      {passByAnyPlan: true},
+		"false vouches":      {falseVouches: true},
+		"passOutlastsVouch":  {falseVouches: true, passOutlastsVouch: true},
 		"stale nodes":        {staleNodes: true},
 		"believesOldState":   {staleNodes: true, believesOldState: true},
 		"believesRefusal":    {staleNodes: true, believesRefusal: true},
@@ -38,7 +40,7 @@ func TestNoGenerationSignsBesideALaterOne(t *testing.T) {
 		for f := 1; f <= 2; f++ {
 			t.Run(fmt.Sprintf("%s, f=%d", name, f), func(t *testing.T) {
 				t.Parallel()
-				r, isControl := weakened, weakened != rules{staleNodes: weakened.staleNodes}
+				r, isControl := weakened, weakened != rules{falseVouches: weakened.falseVouches, staleNodes: weakened.staleNodes}
 				r.f = f
 				var signing [generations]int
 				for seed := range uint64(walks) {

@@ -32,6 +32,9 @@ type rules struct {
 	passOutlastsLimit bool // a proven start keeps its pass by a plan from before a limit that it has promised
 	passByAnyPlan     bool // or by one from before the last start that was not proven
 
+	falseVouches      bool // no weakening: a person vouches for any disk. That process is then cut off, and does no harm itself
+	passOutlastsVouch bool // a plan under a vouch keeps a pass
+
 	staleNodes       bool // no weakening: nodes may answer from an old state
 	believesOldState bool // a node's state is not checked
 	believesRefusal  bool // a node that refuses each check of its state is believed
@@ -60,6 +63,10 @@ type holder struct {
 	promised uint8
 	// countsAs is the start epoch, or an earlier one if the start is proven.
 	countsAs uint8
+
+	// misled is the last epoch in which a false vouch was in force. It still is if isMisled.
+	misled   uint8
+	isMisled bool
 
 	start   uint8
 	view    *switches
@@ -172,6 +179,11 @@ func (w *walk) cleared(h *holder, g int) bool {
 func (w *walk) settle() {
 	for i := range w.holders {
 		h := &w.holders[i]
+		if h.isMisled {
+			if h.misled = w.epoch; !w.passOutlastsVouch {
+				h.promised = max(h.promised, w.epoch+1)
+			}
+		}
 		for g := range generations {
 			if !h.serves(g, w.epoch) {
 				continue
@@ -180,7 +192,7 @@ func (w *walk) settle() {
 				h.store = store{uint8(g), w.epoch}
 				h.stamped = h.store
 			}
-			if w.cleared(h, g) || h.hasPlan(g, w.epoch) {
+			if (w.cleared(h, g) || h.hasPlan(g, w.epoch)) && h.misled < w.epoch {
 				w.signers[g] |= one(i)
 			}
 			if w.isQuorum(w.signers[g].size()) {
@@ -235,7 +247,8 @@ func (w *walk) act(i uint8, draw, g int, watermark uint8) {
 	case draw < 20:
 		w.takeView(i)
 	case draw < 21:
-		if w.poolVouchClears || !h.oldStore && (!h.oldVault || w.vouchForStoreAlone) {
+		h.isMisled = w.falseVouches && (h.oldStore || h.oldVault)
+		if w.poolVouchClears || h.isMisled || !h.oldStore && (!h.oldVault || w.vouchForStoreAlone) {
 			h.sure = [generations]bool(slices.Repeat([]bool{true}, generations))
 			w.tell("%c is vouched for", 'A'+i)
 		}
@@ -263,7 +276,7 @@ func (w *walk) restart(i uint8) {
 		h.oldStore, h.store = h.oldStore || old != h.store, old
 	}
 	h.up, h.start, h.view, h.sure, h.adopted = true, w.epoch, nil, [generations]bool{}, [generations]bool{}
-	if h.store != h.stamped || w.IntN(4) == 0 { // the keeper may have ended too
+	if h.isMisled = false; h.store != h.stamped || w.IntN(4) == 0 { // the keeper may have ended too
 		h.stamped, h.doubt, h.promised = h.store, w.epoch, 0
 	} else if w.proofClears {
 		h.sure = [generations]bool(slices.Repeat([]bool{true}, generations))
@@ -325,7 +338,7 @@ func (w *walk) hearPlans(i uint8, g int) {
 	h := &w.holders[i]
 	planners := 0
 	for j := range (w.members(g) &^ one(i)).all {
-		if w.holders[j].up && w.holders[j].hasPlan(g, w.epoch) {
+		if w.holders[j].up && w.holders[j].hasPlan(g, w.epoch) && w.holders[j].misled < w.epoch {
 			planners++
 		}
 	}

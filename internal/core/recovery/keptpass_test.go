@@ -56,6 +56,23 @@ func TestAKeptPassEndsAtAHaltOrASwitchThatAnEarlierImageMayHaveFollowed(t *testi
 	}
 }
 
+// The pass rests on the view of a start in epoch 1. Another key's handover comes in epoch 3, between two proven starts.
+func TestAKeptPassEndsOnlyAtASwitchThatItsOwnViewHasMissed(t *testing.T) {
+	for firstEpoch, want := range map[duty.Epoch]bool{0: false, 2: false, 3: true} {
+		o := restored(t, 37)
+		o.restartProven(43, midSlot, 1)
+		o.plans(45, 3)
+		o.restartAndWait()
+		proof := o.keepersProof(1)
+		proof.Revoked = 3
+		o.do(func() { o.HearProof(proof) })
+		view := o.ending(0)
+		view.EndsIn = map[cluster.GenerationID]duty.Epoch{o.validator(0).GenerationID(): firstEpoch}
+		o.hearsView(view)
+		expect(t, "the pass beside a switch", o.Guard.Cleared(o.validator(0)), want)
+	}
+}
+
 func TestBeforeTheMigrationAKeptPassNeedsANewLease(t *testing.T) {
 	o := unmigrated(t, 33)
 	expect(t, "the vote", o.Guard.Record(o.validator(0), 35, o.vote(35, 2)), nil)

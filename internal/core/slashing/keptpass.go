@@ -1,6 +1,8 @@
 package slashing
 
 import (
+	"math"
+
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -47,5 +49,29 @@ func (g *Guard) keepsPass(v *cluster.Validator) bool {
 	if v.OfOldLog && !view.Head.Opened && view.Head.LeaseEnd == 0 {
 		return false // the start has forgotten when our lease ends
 	}
-	return !view.Ended[v.GenerationID()] || view.EndsIn[v.GenerationID()] > g.keptAfter+1
+	return !view.Ended[v.GenerationID()] || view.EndsIn[v.GenerationID()] > min(g.keptAfter, g.passedIn(plan))+1
+}
+
+// agelessPass is the age of a pass that rests on no view, or on one that has stood for as many epochs.
+const agelessPass = math.MaxUint8 - clearedPlan
+
+// passedIn returns the epoch of the start on whose view a plan's pass rests. Only a switch that this view should have shown
+// proves that pass wrong.
+func (g *Guard) passedIn(plan storedPlan) duty.Epoch {
+	epoch := g.chain.EpochOf(plan.Slot)
+	if plan.passAge == agelessPass {
+		return 0
+	}
+	return epoch - min(epoch, duty.Epoch(plan.passAge))
+}
+
+// passAge returns what to store with a plan for an epoch, of a generation that is past the start check.
+func (g *Guard) passAge(v *cluster.Validator, epoch duty.Epoch) uint8 {
+	since := min(g.chain.EpochOf(g.firstOpen), epoch)
+	if g.beyondDoubt[v.GenerationID()] {
+		since = 0
+	} else if g.keepsPass(v) {
+		since = min(since, g.passedIn(g.store.find(v.PublicKey).plan))
+	}
+	return uint8(min(epoch-since, agelessPass))
 }

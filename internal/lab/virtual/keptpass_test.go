@@ -39,6 +39,20 @@ func TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue(t *testing.T) {
 	})
 }
 
+func TestARebootedMemberKeepsThePassOfItsPeersPlans(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, apart("{at: 8, do: no_finality}"), func(n *virtual.Network) {
+		n.RunTo(2)
+		n.Pool.DieAtSwitch(moveTo(n, 5, 6, 7, 8))
+		n.RunTo(33)
+		restartAll(n, 1)
+		n.RunTo(42)
+		n.Operator(4).Kill()
+		crashWorkers(n, 1)
+		n.ExpectAllLanded(44, 56)
+	})
+}
+
 // The stores are current, so the keepers prove each start.
 func TestAProvenStartKeepsNoPassForAVaultFromBeforeTheHandover(t *testing.T) {
 	t.Parallel()
