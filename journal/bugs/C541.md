@@ -10,9 +10,17 @@ Case: dead-newcomers-strand-a-key
 
 **Cause.** Nothing undoes a switch, and the next generation needs the handovers of 2f + 1 members of this one. Only two of those are left.
 
-**Fix.** None yet. We tried to count the silent members' shares as lost, so that the former members deal again. The command then got as far as the rehearsal, and stopped there: "only 2 of its members would hand it over, and that takes 3".
+**Fix.** None is safe while members may run v0.3.0. We tried to count the silent members' shares as lost, so that the former members deal again. The command got as far as the rehearsal: "only 2 of its members would hand it over, and that takes 3".
 
-That refusal is right. The former members cannot show that they never handed over, since any of them may be back from an old disk. So the two that seem dead may have a certificate, and sign with one liar. A fix needs a kind of certificate that skips a generation, with evidence on the chain that the skipped one never began. Members on v0.3.0 would refuse it, so it needs a new version of the fold.
+So any fix must let a later generation or the owner sign with no handover of the stranded one. It must then see to it that the stranded one never signs. Here is a run in which it cannot. The key moves from A, B, C and D to A, B, E and F, and A lies.
+
+1. E and F are cut off, and have no execution node. To everybody else they look dead, so the fix takes the key back.
+2. C and D go back to images from before that, which run v0.3.0. Whatever they promised is gone.
+3. E and F are linked again, and prove their shares. A, C and D hand over, and A, E and F sign beside the key's new holders.
+
+That has one liar, and no node that lies. Step 3 reads no record after the switch, so neither a new record nor a new version of the fold stops it. `TestNewcomersThatSeemedDeadSignWithoutAnyLaterRecord` plays that step on whole operators, 15 epochs after their last reading. The programs of v0.3.0 handed over in the same way, 20 epochs after their nodes had stopped.
+
+A later release could do it, once no member can go back to v0.3.0. A newcomer would begin to sign only with a view of the log as of its watermark, and 2f + 1 former members that are past their start checks would show that no earlier certificate exists. That would move the point of no return by four epochs: newcomers that die just after the handover strand the key under any design.
 
 **Cost.** None.
 

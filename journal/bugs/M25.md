@@ -35,6 +35,8 @@ One run with three liars among ten gave the same: f, f, 2f + 1, f + 1 and 2f + 1
 With the repair the hot key would be enough, at any time. That lies outside the bound of f faulty members, but it is slashable where today it is not, and the bug costs only a spare share.
 A repair that takes a mandate closes that, and is then no better than `pool refresh`. So none of it was built.
 
+**No fix without the guardian avoids that.** The member that is back has only what its disk had before the dealing, and the command has only the folder. A thief with copies of both can run the same steps, and gets the same share. That also covers a refresh that the guardian signs in advance, for the folder to keep.
+
 **Tests.** `TestAMemberThatIsAwayWhileADeadOneIsReplacedGetsAShare`. Marked as expected to fail: `TestAMemberThatWasAwayGetsAShareWithNoGuardian` (`internal/pool/coordinator`).
 
-**Attacked.** By reading. The reasons against each of the weighed ways hold. They do not show that no fix is possible. Nobody else has read the model.
+**Attacked.** By reading. The reasons against each of the weighed ways hold. Nobody else has read the model, or the last argument.

@@ -9,7 +9,7 @@
 | What | Change |
 |---|---|
 | The lane | A migration ends in a void record, [the epilogue](../decisions/epilogue.md) |
-| The lane, later | A discard of dropped keys with no guardian writes a void record: [P1422](../bugs/P1422.md) |
+| The lane, later | A discard of dropped keys with no guardian writes a void record: [P1422](../bugs/P1422.md). So does a dealing after most operators have moved: [P542](../bugs/P542.md) |
 | Links and steps | A keeper's token, a field for a sighting, and the steps `list-dropped` and `offer-old-log` |
 | Links and steps, later | Frames for leaves and for peers' tokens, which v0.3.0 drops, and fields for the witnesses' leases |
 | An operator's folder | `peers.tokens` is new, and a witness saves each opening that it hears of |

@@ -66,6 +66,14 @@ func (s *Switchboard) List(pool manifest.Digest, operators []Listed) {
 	}
 }
 
+// Note takes a record that the caller has verified.
+func (s *Switchboard) Note(record manifest.OperatorRecord) { s.addresses.Note(record) }
+
+// Latest returns the record that says where an operator is now.
+func (s *Switchboard) Latest(record manifest.OperatorRecord) manifest.OperatorRecord {
+	return s.addresses.Latest(record)
+}
+
 func (s *Switchboard) locate(record manifest.OperatorRecord) forwarder.Operator {
 	return forwarder.Operator{Key: record.Identity, Name: record.Name, Addresses: s.addresses.Latest(record).Addresses()}
 }

@@ -110,6 +110,7 @@ func (c *command) readIfPossible() error {
 func (c *command) syncOnce(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
+	defer c.learnMoves()
 	before := c.State().HotKey
 	if err := c.syncLogs(ctx, func() []lane.Source { return c.sources(ctx) }); err != nil {
 		return err

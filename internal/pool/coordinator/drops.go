@@ -106,15 +106,11 @@ func (c *command) announceDiscard() error {
 	if err != nil || len(mandates) == 0 {
 		return err
 	}
-	var calls []anchor.Call
+	var memos []logcopy.Memo
 	for part := range slices.Chunk(mandates, mandate.MaxItems) {
-		record, err := (&logcopy.Memo{Discarded: part}).Write(c.State().Lane, c.folder.HotKey())
-		if err != nil {
-			return err
-		}
-		calls = append(calls, record.Call())
+		memos = append(memos, logcopy.Memo{Discarded: part})
 	}
-	if err := c.sender.Transact(c.ctx, "discard", calls...); err != nil {
+	if err := c.sendMemos("discard", memos...); err != nil {
 		return err
 	}
 	sent := c.State()

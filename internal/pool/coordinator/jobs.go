@@ -73,6 +73,9 @@ func (c *command) await(r *keyjob.Runner) error {
 		// A failure loses nothing: the evidence stays, and the next command tries again.
 		_ = c.order(func() ([]mandate.Order, error) { return []mandate.Order{c.planner().BarsAlone(pool.Cheats...)}, nil })
 	}
+	if c.sender.HasSent() {
+		_ = c.announceMoves() // the next command that pays for records tries again
+	}
 	if err := r.Finish(c.ctx); err != nil {
 		return err
 	}

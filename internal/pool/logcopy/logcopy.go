@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/lane"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -36,6 +37,7 @@ type Copy struct {
 	// bodiless numbers the final records that their headers have voided, from 1 and in order. Only the fold can tell them
 	// from records whose bodies the store has lost.
 	bodiless []uint64
+	moved    manifest.Roster // by the memos
 
 	headBlock, finalBlock execution.Block // zero before the first reading
 	readAt                time.Time       // when the head was read
@@ -58,7 +60,7 @@ var ErrNotAsked = errors.New("the chain was not asked")
 
 // Open returns what the folder has of the log. Until Sync, the head goes by stored records that nothing has verified.
 func Open(f *folder.Folder) (*Copy, error) {
-	c := &Copy{folder: f, failure: ErrNotAsked}
+	c := &Copy{folder: f, failure: ErrNotAsked, moved: manifest.Roster{}}
 	return c, c.load()
 }
 
@@ -257,6 +259,7 @@ func (c *Copy) extend(ctx context.Context, sources func() []lane.Source) (err er
 		}
 		if outcome.Void != nil {
 			c.voids[next.Word] = outcome.Void
+			c.noteMoves(next, record.Body)
 		}
 		if len(next.Operators) != len(state.Operators) {
 			known = nil
