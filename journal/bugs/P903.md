@@ -12,6 +12,6 @@ Case: create-breaks-hard-labels
 
 **Fix.** `create` holds each committee to the labels and capacities, exchanges who does not fit, and prints that. A plan notes whether its members were named, and then fails with `conflict`.
 
-**Cost.** The stored plan has one more optional field. A plan of v0.3.0 counts as not named.
+**Cost.** The stored plan has one more optional field. For a plan of v0.3.0, see [W1425](W1425.md).
 
 **Test.** `TestCreateKeepsToALabelThatHasChangedSinceThePlan`, `TestCreateExchangesNoNamedMember` and `TestEachPairOfSeatingCommandsKeepsToTheLastFlagsAndRules`.

@@ -21,7 +21,7 @@ Testers found a gap after each: [L691](../bugs/L691.md), [W693](../bugs/W693.md)
 - A discard ends the orders that stand. Its draft names them, so a second `pool apply` does nothing.
 - A mandate that withdraws one of an order's keys ends it too, from whichever folder, unless a bar has done that.
 - Keys that the log has dropped already cannot be withdrawn. A discard with the guardian cancels their mandates instead, which v0.3.0's fold takes and ignores. That ends their orders in every folder and backup.
-- A job can wait before its order is in the book. It then fails if its keys were dropped or given up after its request's time.
+- A job can wait before its order is in the book. It then fails if its keys were given up after its request's time.
 - The folder and its store each have a copy, and an end in either counts.
 
 A discard with no guardian writes [a memo](../bugs/P1422.md) in place of the cancellation. `model/chainlog/discards.go` has these rules.

@@ -36,9 +36,32 @@ func (p *Pool) Apply(ctx context.Context, signed *mandatefile.File) error {
 		return err
 	}
 	if len(signed.Mandates) > 0 && len(signed.Mandates[0].Revoke) > 0 && !signed.RevokesSome {
-		return p.checkAllRevoked()
+		return p.checkDraftRevokedAll(signed.Mandates[0].Revoke[0].Ed25519)
 	}
 	return nil
+}
+
+// checkDraftRevokedAll is checkAllRevoked for a draft that may be of `pool revoke --all`, and names a key. v0.3.0's do not say.
+// But such a draft would have named each other key that had a delegation whenever this one had.
+func (p *Pool) checkDraftRevokedAll(named manifest.Key) error {
+	left := p.checkAllRevoked()
+	if left == nil {
+		return nil
+	}
+	spared, wasDelegated := p.State().DelegatedKeys(), false
+	for event, err := range p.Events() {
+		if err != nil {
+			return err
+		}
+		if event.After.Delegation(named) != nil {
+			spared = filter(spared, func(key mandate.SigningKey) bool { return event.After.Delegation(key.Ed25519) != nil })
+			wasDelegated = true
+		}
+	}
+	if wasDelegated && len(spared) > 0 {
+		return nil
+	}
+	return left
 }
 
 // enactRest is enact for those of a file's mandates that the log lacks.
@@ -85,7 +108,7 @@ func (p *Pool) withoutGuardian() *Pool {
 // ApplyTopUps is Apply for the mandates of TopUp, and then does the rest of that.
 // If the file may lack some of that top-up's validators, it writes nothing, and the outcome is nil.
 func (p *Pool) ApplyTopUps(ctx context.Context, signed *mandatefile.File) ([]deposit.Data, *report.Outcome, error) {
-	if err := p.Apply(ctx, signed); err != nil || !signed.WholeTopUp {
+	if err := p.Apply(ctx, signed); err != nil {
 		return nil, nil, err
 	}
 	var keys []tbls.PublicKey
@@ -94,9 +117,24 @@ func (p *Pool) ApplyTopUps(ctx context.Context, signed *mandatefile.File) ([]dep
 			keys = append(keys, topUp.Key.BLS)
 		}
 	}
+	if !signed.WholeTopUp && p.allowsOthers(keys, signed.Mandates[0].TopUp[0].Gwei) {
+		return nil, nil, nil
+	}
 	var sent []mandate.Mandate
 	if len(p.last.mandates) == len(signed.Mandates) {
 		sent = signed.Mandates
 	}
 	return p.withoutGuardian().topUp(ctx, keys, signed.Mandates[0].TopUp[0].Gwei, sent)
+}
+
+// allowsOthers reports whether the log has a top-up of an amount for any other validator than some. A draft leaves those out.
+func (p *Pool) allowsOthers(keys []tbls.PublicKey, gwei uint64) bool {
+	logged, err := p.log.Mandates()
+	places := placesOf(keys)
+	return err != nil || slices.ContainsFunc(logged, func(m *mandate.Mandate) bool {
+		return slices.ContainsFunc(m.TopUp, func(topUp mandate.TopUp) bool {
+			_, isNamed := places[topUp.Key.BLS]
+			return !isNamed && topUp.Gwei == gwei
+		})
+	})
 }

@@ -55,6 +55,21 @@ func TestADraftedTopUpIsNewOnce(t *testing.T) {
 	})
 }
 
+func TestAnEarlierReleasesDraftOfATopUpIsNewOnce(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		c := w.create(four)[0]
+		w.onChain[c.PublicKey] = beacon.ValidatorState{Status: "active_ongoing", Credentials: c.Credentials}
+		w.sendGuardianAway()
+		file := w.signOffline(lastError(w.pool.TopUp(w.Context(), nil, deposit.GweiPerEther)))
+		file.WholeTopUp = false
+		for _, repeated := range []bool{false, true} {
+			signed, outcome, err := w.pool.ApplyTopUps(w.Context(), file)
+			w.equal("deposits", len(signed), 1)
+			w.equal("repeated", w.done(outcome, err).Repeated, repeated)
+		}
+	})
+}
+
 func TestSettingsCanBeBroughtForward(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		c := w.create(four)[0]

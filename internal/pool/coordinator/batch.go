@@ -149,8 +149,10 @@ func (p *Pool) PlanOnce(
 	if err := p.ReadForNewSeats(ctx); err != nil {
 		return nil, false, err
 	}
-	if batch, err := p.plannedAlready(sizes, named, asked); batch != nil || err != nil {
+	if batch, err := p.plannedAlready(sizes, named, asked); err != nil {
 		return batch, false, err
+	} else if batch != nil {
+		return batch, false, p.takeFlags(ctx, batch, len(named) == 0)
 	}
 	within, options, _ := p.WithinDelegation(0, asked) // the guardian can order what the delegation does not allow
 	if len(named) > 0 {

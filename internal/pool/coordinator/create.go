@@ -148,6 +148,7 @@ func (c *command) orderPlan(terms mandate.Create) error {
 		mandated = append(mandated, v.Open.Members)
 	}
 	c.callMembers(mandated)
+	c.seating.lacksFlags = slices.ContainsFunc(c.undealt(), c.isHeldForItsFlags)
 	return c.orderSeats(func() ([]mandate.Order, error) {
 		pool := c.planner()
 		if d := c.usableDelegation(); d != nil {
@@ -165,6 +166,13 @@ func (c *command) orderPlan(terms mandate.Create) error {
 		}
 		return orders, err
 	})
+}
+
+// isHeldForItsFlags reports whether a key has a silent member that only the flags of its plan could let go.
+func (c *command) isHeldForItsFlags(v *validator) bool {
+	orders, err := c.folder.Orders()
+	return err == nil && orders.For(v.ValidatorID) != nil && orders.For(v.ValidatorID).LacksFlags &&
+		slices.ContainsFunc(v.Open.Members, func(id cluster.OperatorID) bool { return c.silent[id] != nil })
 }
 
 // undealt returns the keys of the plan that are ordered by this folder or by the guardian, and have no shares.

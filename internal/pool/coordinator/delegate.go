@@ -118,8 +118,8 @@ func (p *Pool) Revoke(ctx context.Context, keys []manifest.Key) ([]manifest.Key,
 func (p *Pool) checkAllRevoked() error {
 	for _, d := range p.State().Delegations {
 		if d.CheckTime(time.Now()) == nil {
-			return fmt.Errorf("THE KEY %v STILL HAS ITS DELEGATION, since the revocation does not name it: "+
-				"run `splitkey pool revoke --all` again", d.Key.Ed25519)
+			return fmt.Errorf("THE KEY %v STILL HAS ITS DELEGATION, since the revocation does not name it. "+
+				"If that was to end all delegations, run `splitkey pool revoke --all` again", d.Key.Ed25519)
 		}
 	}
 	return nil

@@ -24,6 +24,7 @@ type seatNotes struct {
 	exchanges  map[manifest.Digest]exchange             // the committees that a person may not expect
 	passedOver map[cluster.OperatorID]error             // the operators that were silent when it chose
 	needed     []cluster.OperatorID                     // the members of a plan that cannot do without all of those
+	lacksFlags bool                                     // it has kept a silent member, since it does not know whether that was named
 }
 
 // exchange is a committee in the place of that of a plan or a mandate. With no from, it is an earlier mandate's own.
@@ -160,6 +161,10 @@ func (p *Pool) Reseated() (lines []string) {
 			effect = "MUST RUN before this plan can be made, since the plan cannot do without it"
 		}
 		lines = append(lines, fmt.Sprintf("%s %s: %v", p.State().Operators[id].Name, effect, p.last.seating.passedOver[id]))
+	}
+	if p.last.seating.lacksFlags {
+		lines = append(lines, "this folder does not know the plan's --committee and --leave-out, so it exchanges no silent member "+
+			"until you repeat that `splitkey pool plan`")
 	}
 	counts := map[string]int{}
 	for _, e := range p.last.seating.exchanges {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -51,15 +52,32 @@ func (c *command) reviewOrders() error {
 func (c *command) adoptOrders(orders *folder.Orders) error {
 	err := c.folder.AdoptPlan(c.State().Time, c.State().Records)
 	open := map[manifest.Digest][]manifest.Digest{}
-	for v := range c.State().Like(isUndealtByDelegate) {
+	for v := range c.State().Like(func(v *validator) bool { return v.Newest() == nil }) {
 		if orders.For(v.ValidatorID) == nil && c.options.request == "" && c.mayMake(v) {
 			open[v.Open.Mandate] = append(open[v.Open.Mandate], v.ValidatorID)
 		}
 	}
 	for id, validatorIDs := range open {
-		orders.Add(folder.Order{ID: id, ValidatorIDs: validatorIDs, Since: c.State().Time})
+		orders.Add(folder.Order{ID: id, ValidatorIDs: validatorIDs, Since: c.State().Time, LacksFlags: true})
 	}
 	return err
+}
+
+// takeFlags gives a batch's orders the flags of a repeated plan, if they lack their own. Until then its members count as named.
+func (p *Pool) takeFlags(ctx context.Context, batch []NewValidator, exchangeable bool) error {
+	if p.CheckHotKey() != nil {
+		return nil // this folder can make none of them
+	}
+	orders, err := p.folder.Orders()
+	if err = cmp.Or(err, p.newCommand(ctx).reviewOrders()); err != nil {
+		return err
+	}
+	for _, v := range batch {
+		if order := orders.For(v.ID); order != nil {
+			orders.SetFlags(order.ID, exchangeable, p.options.LeftOut)
+		}
+	}
+	return orders.Save()
 }
 
 // standingOrders returns the IDs of the orders that a discard ends, and how many of their validators the log lacks.
@@ -146,7 +164,7 @@ func (c *command) standFor(r Request) error {
 	case noted != nil:
 		return nil
 	}
-	if drops, err := c.dropsOf(order); err != nil || len(drops) > 0 {
+	if discard, err := c.discardOf(order); err != nil || discard != nil {
 		return cmp.Or(err, errJobGivenUp)
 	}
 	order.Since = c.State().Time

@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/planner"
+	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // halfBatch leaves a delegated batch "a" with one key made, and one open at the dead operator 4.
@@ -296,5 +297,60 @@ func TestACopyOfADiscardsMemoEndsNoLaterOrder(t *testing.T) {
 		w.ledger.Submit(must(memo.Write(w.pool.State().Lane, w.pool.Folder().HotKey())).Call())
 		w.pass(1)
 		w.createBatch("a", 1)
+	})
+}
+
+// asEarlierPlan leaves a plan as v0.3.0 does, with no order that has its flags.
+func (w *world) asEarlierPlan() {
+	w.execute(`DELETE FROM documents WHERE name = 'pool orders'`)
+	w.reopen("orders.cbor")
+}
+
+func TestAnEarlierReleasesBatchExchangesAMemberOnlyByTheFlagsOfARepeatedPlan(t *testing.T) {
+	t.Parallel()
+	for name, forget := range map[string]func(*world){"with its plan": (*world).asEarlierPlan, "with no plan": (*world).asEarlierRelease} {
+		for _, named := range [][]id{nil, four} {
+			t.Run(fmt.Sprint(name, ", naming ", named), func(t *testing.T) {
+				inWorld(t, 6, func(w *world) {
+					w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{Batch: "a"}))
+					w.at("sending", 1, w.nodes[4].kill)
+					must(w.pool.Create(w.Context()))
+					forget(w)
+					create := func() {
+						_, _, _ = w.pool.CreateBatch(w.Context(), "a")
+					}
+					create()
+					w.equal("members with no flags", survey.Intended(w.theValidator()), four)
+					w.ok(lastError(w.leavingOut(5).PlanOnce(w.Context(), []int{4}, named, planner.ValidatorOptions{Batch: "a"})))
+					create()
+					w.equal("members", survey.Intended(w.theValidator()), map[bool][]id{true: {1, 2, 3, 6}, false: four}[named == nil])
+				})
+			})
+		}
+	}
+}
+
+func TestAnEarlierReleasesJobOutlastsAReplacement(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.delegate(delegation(9, 0))
+		job := coordinator.Request{Name: "job", Count: 1, Asked: mandate.MomentOf(time.Now())}
+		w.cutAt("open", nil, func() { _ = lastError(w.pool.CreateOnce(w.Context(), job)) })
+		w.asEarlierRelease()
+		w.ok(w.pool.ReadLog(w.Context()))
+		w.done(w.pool.Replace(w.Context(), w.theValidator().Open.Members[0]))
+		w.sendGuardianAway()
+		w.ok(lastError(w.pool.CreateOnce(w.Context(), job)))
+	})
+}
+
+func TestAnEarlierReleasesRevocationOfOneKeySucceeds(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.delegate(delegation(9, 0))
+		second := must(w.open(w.copyFolder("other", folder.KeyFile)).Delegate(w.Context(), delegation(9, 0)))
+		w.sendGuardianAway()
+		file := w.signOffline(errorOf(w.pool.Revoke(w.Context(), []manifest.Key{second})))
+		file.RevokesSome = false
+		w.ok(w.pool.Apply(w.Context(), file))
+		w.equal("delegations", len(w.pool.Delegations()), 1)
 	})
 }

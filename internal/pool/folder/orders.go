@@ -36,6 +36,7 @@ type Order struct {
 	Ended        mandate.Moment       `codec:"6,ended"`         // when it was given up, in Unix milliseconds, or zero
 	Tries        uint8                `codec:"7,tries"`         // zero: each id stands for all of its validator's tries
 	After        uint64               `codec:"100,after"`       // how many records the log had when it was planned: those are other orders'
+	LacksFlags   bool                 `codec:"101,lacks_flags"` // v0.3.0 has planned it, and kept neither `--committee` nor `--leave-out`
 	Unknown      codec.Unknown
 }
 
@@ -101,6 +102,13 @@ func (o *Orders) End(at mandate.Moment, ids ...manifest.Digest) {
 		if order := o.Get(id); order != nil && order.Ended == 0 {
 			order.Ended, order.ValidatorIDs, o.standing = max(at, 1), order.ValidatorIDs[:1], nil
 		}
+	}
+}
+
+// SetFlags gives an order the flags of its plan, if it lacks them.
+func (o *Orders) SetFlags(id manifest.Digest, exchangeable bool, leftOut []cluster.OperatorID) {
+	if order := o.Get(id); order != nil && order.LacksFlags {
+		order.Exchangeable, order.LeftOut, order.LacksFlags, o.standing = exchangeable, leftOut, false, nil
 	}
 }
 

@@ -105,7 +105,7 @@ func (f *Folder) AdoptPlan(since mandate.Moment, records uint64) error {
 	if stored == nil || !f.hasSigned(digest, stored.Signature) {
 		return err
 	}
-	order := Order{ID: digest, Since: since, After: records, Exchangeable: stored.Nonce == manifest.Digest{}}
+	order := Order{ID: digest, Since: since, After: records, LacksFlags: true}
 	for _, key := range stored.Order.Keys {
 		order.ValidatorIDs = append(order.ValidatorIDs, key.ValidatorID)
 	}

@@ -1,0 +1,13 @@
+# W1427: v0.3.0's draft that revoked one key was called a failure
+
+**Status.** Fixed. Found by an outside tester. Case: old-revocation-draft-fails. No release has it.
+
+**How it showed.** `pool apply` revoked the key, failed, and advised revoking a sound one.
+
+**Cause.** Such a draft does not say whether it is of `--all`, and we took it to be.
+
+**Fix.** The log shows that it is not, if a key that it spares had a delegation whenever the named one had. Otherwise the command still fails, since a thief's key may be left, and its advice now has that condition.
+
+**Cost.** One fold of the log. A draft of v0.3.0 that spares a later key is still applied with a failure.
+
+**Test.** `TestAnEarlierReleasesRevocationOfOneKeySucceeds`.
