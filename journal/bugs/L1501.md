@@ -6,8 +6,8 @@
 
 **Cause.** A command left the replacing of such transactions to its own calls, and it may have too few.
 
-**Fix.** `Wallet.CancelPassedOver` gives each nonce that is left an empty transfer. Each command that gives orders ends with that, and fails if it cannot. An export and a sweep begin with it. An export goes on after 16 slots and says so, since a thief of the payer's key must not stop one.
+**Fix.** `Wallet.CancelPassedOver` gives each nonce that is left an empty transfer, and doubles its fees at each refusal. Each command that gives orders ends with that, and fails if it cannot. An export and a sweep begin with it. An export goes on after 16 slots and says so, since a thief of the payer's key must not stop one.
 
 **Cost.** 21,000 gas for each such transaction. A command of another folder has another payer, and cannot cancel it.
 
-**Test.** `TestAnOrderThatBlocksPassedOverDoesNotLandAfterTheNextCommand`, `TestACommandFailsIfItCannotCancelAnEarlierOrder`, `TestASweepPassesTwoTransactionsThatWait`. The simulated node now counts queued costs, as geth does.
+**Test.** `TestAnOrderThatBlocksPassedOverDoesNotLandAfterTheNextCommand`, `TestACommandFailsIfItCannotCancelAnEarlierOrder`, `TestACancellationOutbidsAHighTipAtOnce`, `TestASweepPassesTwoTransactionsThatWait`. The simulated node now counts queued costs, as geth does.

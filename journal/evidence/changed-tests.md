@@ -1693,3 +1693,8 @@ The same reader went through what had been weakened, or not read again, from `94
 |---|---|---|
 | `TestAThiefsAttemptsDoNotBlockAnOfflineGuardiansMove` | It had no draft. Its body and its mark are now `…AMoveWithOnlyTheHotKey`, and the name went to a test with one | none yet |
 | The slashing store's samples; `newFleet` | Their literals have [M1424](../bugs/M1424.md)'s new field, as zero; it is split in two | none yet |
+## The case of L1501's export
+
+| Test | Change | Second reader |
+|---|---|---|
+| `wallet-repeat-pays-twice-adapted.py` | The original counts the empty transfer that cancels as a second payment. The copy allows that one, and wants exactly one record | none yet |

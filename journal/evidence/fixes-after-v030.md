@@ -50,7 +50,7 @@ Four operators with 64 validators upgraded from v0.3.0 one by one, three times, 
 | Slashed, all beyond the promise | 13, 9, 22 | 17, 17, 31 |
 | The cores' wait for their host, s | 1,735, 36, 69 | 64, 41, 45 |
 
-The host disturbed the first run of v0.3.0. In the two other pairs, a duty took 13% and 5% more CPU. More validators were slashed in each pair. That is not traced.
+The host disturbed the first run of v0.3.0. In the two other pairs, a duty took 13% and 5% more CPU. More validators were slashed in each pair, which a larger sample does not bear out. In virtual time, with 256 validators and 4 liars among 12 operators, 24 seeds ran four times each. v0.3.0 had 165, 179, 172 and 200 slashed, and ee496c2b had 197, 193, 197 and 184. All had over f liars. The difference, 8%, is 1.4 standard deviations of such counts.
 
 ## Other checks
 

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"math/big"
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/execution"
@@ -32,6 +33,7 @@ func (w *Wallet) CancelPassedOver(ctx context.Context) error {
 func (w *Wallet) cancel(ctx context.Context, nonce uint64) error {
 	p := w.newPending(Transaction{Call: anchor.Call{To: w.Address()}, Nonce: nonce, Gas: transferGas})
 	var head execution.Block
+	var balance *big.Int
 	err := w.onAnyNode(ctx, func() (err error) {
 		if head, err = w.head(ctx); err != nil {
 			return err
@@ -44,11 +46,19 @@ func (w *Wallet) cancel(ctx context.Context, nonce uint64) error {
 		if p.latest.ChainID, err = w.node.ChainID(ctx); err != nil {
 			return err
 		}
+		if balance, err = w.node.Balance(ctx, w.Address()); err != nil {
+			return err
+		}
 		p.latest.Fees, _, err = w.fees(ctx)
 		return err
 	})
 	if err != nil {
 		return err
+	}
+	// No node tells what the waiting transaction offers, and a transfer takes little gas. So the fees double at each refusal.
+	limit := affordable(balance, p.latest, w.options.MaxGasPrice)
+	for t := &p.latest; t.Tip < limit && refused(w.offer(ctx, p)); {
+		t.Fees = Fees{Tip: min(2*t.Tip, limit), Cap: min(2*t.Cap, limit)}
 	}
 	defer w.letGo(p) // after a failure the nonce is still passed over
 	if err := w.launch(ctx, p, head); err != nil {

@@ -41,3 +41,21 @@ func TestACallOutwaitsGasThatIsTooDearAndNamesIt(t *testing.T) {
 		}
 	})
 }
+
+func TestACancellationOutbidsAHighTipAtOnce(t *testing.T) {
+	run(t, ledger.Config{}, func(r rig) {
+		r.SetBaseFee(10 * wallet.Gwei)
+		time.Sleep(slot)
+		stuck := wallet.Transaction{Call: calls("x")[0], ChainID: ledger.ChainID, Gas: 200_000, Fees: wallet.Fees{Tip: 8 * wallet.Gwei, Cap: 9 * wallet.Gwei}}
+		if err := errors.Join(r.node.Broadcast(r.ctx, payer.Sign(stuck)), r.wallet.CatchUpWithHead(r.ctx)); err != nil {
+			r.Fatal(err)
+		}
+		began := time.Now()
+		err := r.wallet.CancelPassedOver(r.ctx)
+		took := time.Since(began)
+		r.SetBaseFee(wallet.Gwei)
+		if time.Sleep(2 * slot); err != nil || took > 2*slot || r.bodies() != "" {
+			r.Errorf("after a cancellation of %v, %q landed: %v", took, r.bodies(), err)
+		}
+	})
+}

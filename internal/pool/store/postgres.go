@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -44,11 +45,15 @@ func IsURL(location string) bool {
 	return strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://")
 }
 
+// lateAt finds an @ after the host that is in no option's value. A password has then been taken for the port and the database.
+var lateAt = regexp.MustCompile(`://[^/?#]*([/#][^?]*|[^?]*\?[^=]*)@`)
+
 // connect also returns a name for the store, which has no password in it.
 func connect(ctx context.Context, url string, pool manifest.Digest) (_ *postgres, name string, _ error) {
 	config, err := pgx.ParseConfig(url)
-	if err != nil { // the error may quote the password
-		return nil, "", errors.New("the store's URL is malformed; write it as postgres://USER@HOST:5432/DATABASE")
+	if err != nil || lateAt.MatchString(url) { // the error may quote the password
+		return nil, "", errors.New("the store's URL is malformed; write it as postgres://USER@HOST:5432/DATABASE, " +
+			"with any /, ?, # or @ within a part as %2F, %3F, %23 or %40")
 	}
 	schema := fmt.Sprintf("splitkey_%x", pool[:8])
 	name = fmt.Sprintf("the store in schema %s of database %q at %s:%d",
