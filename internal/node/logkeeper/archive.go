@@ -62,7 +62,8 @@ type archive struct {
 	end     int64               // of the last saved record
 	offsets map[duty.Root]int64 // of the saved bodies, by hash
 	loose   map[duty.Root][]byte
-	damaged bool // a saved body could not be read
+	framing int64 // the framingOf all records that are not saved yet
+	damaged bool  // a saved body could not be read
 }
 
 func newArchive(folder string, pool manifest.Digest, self manifest.Key, identity ed25519.PrivateKey) *archive {
@@ -210,11 +211,24 @@ func (a *archive) hold(hash duty.Root, body []byte) {
 	a.loose[hash] = body
 }
 
-// size returns the bytes of the records, saved or not.
+// framingOf bounds what a record takes in the file beside its body.
+func framingOf(h anchor.Header) int64 {
+	const fixedFields = 256
+	return int64(fixedFields + len(h.Seal))
+}
+
+// reserve counts a record until it is saved, or has left the chain.
+func (a *archive) reserve(h anchor.Header) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.framing += framingOf(h)
+}
+
+// size bounds the bytes of the records, saved or not.
 func (a *archive) size() int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	size := a.end
+	size := a.end + a.framing
 	for _, body := range a.loose {
 		size += int64(len(body))
 	}
@@ -281,7 +295,9 @@ func (a *archive) dropLoose(list lane.List) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	kept, proved := map[duty.Root][]byte{}, map[anchor.Word]bool{}
+	a.framing = 0
 	for i := a.saved; i < list.Len(); i++ {
+		a.framing += framingOf(list.Header(i))
 		if word := list.TipAt(i + 1).Word; a.proved[word] {
 			proved[word] = true
 		}

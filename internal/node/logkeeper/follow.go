@@ -283,10 +283,10 @@ func (r *readings) cutHead(keep int) {
 
 // foldNext adds a longer list's next record to the head.
 func (p *pool) foldNext(ctx context.Context, r *readings, list lane.List, sources []lane.Source) error {
-	if err := p.checkRoom(); err != nil {
+	next := r.head.list.Len()
+	if err := p.checkRoom(list.Header(next)); err != nil {
 		return err
 	}
-	next := r.head.list.Len()
 	record, err := p.fetch(ctx, r.head.state, list.Header(next), sources)
 	if err != nil {
 		return err
@@ -300,6 +300,7 @@ func (p *pool) foldNext(ctx context.Context, r *readings, list lane.List, source
 	if err != nil {
 		return err
 	}
+	p.archive.reserve(record.Header)
 	p.archive.shelve(state, record)
 	r.head, r.tail = copied{list.Prefix(next + 1), state}, append(r.tail, state)
 

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
@@ -24,8 +26,10 @@ func (k *Keeper) room() (bytes int64, bounded bool) {
 	return int64(cmp.Or(k.RoomMiB, DefaultRoomMiB)) << 20, len(k.linkedPools()) > 1
 }
 
-func (p *pool) checkRoom() error {
-	if room, bounded := p.keeper.room(); bounded && p.archive.size() >= room {
+// checkRoom fails if the file could not take the head's records and the next one.
+func (p *pool) checkRoom(next anchor.Header) error {
+	needed := framingOf(next) + int64(min(next.Size, lane.MaxBody))
+	if room, bounded := p.keeper.room(); bounded && p.archive.size()+needed > room {
 		return fmt.Errorf("%w of %d MiB, until we raise our setting pool_log_mib", errFull, room>>20)
 	}
 	return nil
