@@ -1,10 +1,11 @@
 # Drawn upgrades from v0.2.0
 
-**2027-01-09 · commit 5ff7e99a · holds, but for one open case**
+**2027-01-09 · commit a9f57f14 · holds, but for one open case**
 
-**Result:** In 600 new seeds no halted key voted, and no two committees voted for one key outside [S515](../bugs/S515.md). Earlier seeds had found two bugs and one false message. We did not reach 10,000 seeds.
+**Result:** Of 7,175 new seeds, 1 failed, and showed [S1303](../bugs/S1303.md). In the others no halted key voted, and no two committees voted for one key outside [S515](../bugs/S515.md), which showed in 154.
+The seeds ran on several commits, 1,850 of them with that fix. From seed 20001 on the draws may change the witnesses, and 2,621 did.
 
-`make upgrade-histories` runs eight whole operators from v0.2.0's folders, in virtual time. It draws a move, outages of machines and of each kind of node, restores, forks, takeovers, true vouches and the migration.
+`make upgrade-histories` runs eight whole operators from v0.2.0's folders, in virtual time. It draws a move, a change of witnesses or a takeover that they miss, outages of machines and of each kind of node, restores, forks, takeovers, true vouches and the migration.
 Each operator has a beacon node of its own, which notes the votes that it publishes. A seed takes about three CPU-seconds.
 
 | Code | Seeds | Failed | A fresh image ([S515](../bugs/S515.md)) | An unread halt ([S544](../bugs/S544.md)) | An unseen move (S544) |
@@ -14,18 +15,23 @@ Each operator has a beacon node of its own, which notes the votes that it publis
 | 91785357 | 2001 to 2640 | 0 | 13 | 5 | 1 |
 | cba83755, with the lease | 3001 to 3400 | 0 | 15 | not excused | not excused |
 | 5ff7e99a | 4001 to 4200 | 0 | 6 | not excused | not excused |
+| c2a88c39 | 10001 to 11970 | 0 | 38 | not excused | not excused |
+| 386dfc08, before its rebase | 20001 to 21375, 40001 to 40125 | 0 | 31 | not excused | not excused |
+| 51d54700 | 21376 to 22945, 40126 to 40410 | 1 | 41 | not excused | not excused |
+| a9f57f14 | 22946 to 24525, 40411 to 40680 | 0 | 44 | not excused | not excused |
 
-## The three failures
+## The failures
 
 | Seed | What happened | What changed |
 |---|---|---|
 | 1100 | The logged members confirmed a halt, and the command said that the key misses its duties. The members of a dropped move signed on, with no execution node | The command speaks only for the logged members. The judge excused the others, until [S544](../bugs/S544.md) was fixed. The seed now passes with no excuse |
 | 1471 | All witnesses were restored to before a move, whose members had no execution node. The opening let the witnesses sign beside them | At first only the judge. Since the fix of S544, the seed passes with no excuse |
 | 1645 | Members never read the opening, although everything ran | [S546](../bugs/S546.md) is fixed |
+| 21897 | The holders of a lost move stopped at the opening, got true vouches, and voted beside the former members | [S1303](../bugs/S1303.md) is fixed, and the seed is a test |
 
 ## Left out
 
 - v0.2.0 itself does not run. What it does is written to the disks.
-- Changes of witnesses, by which the rest of [S544](../bugs/S544.md) shows.
+- Changes of guardian, by which [S1300](../bugs/S1300.md) shows, and keys that are still queued.
 - Stops, second imports, partitions between operators, and a restore of the pool's folder.
 - No run took out the rules of `pool migrate`.
