@@ -59,41 +59,13 @@ The host disturbed the first run of v0.3.0. In the two other pairs, a duty took 
 | `TestNoCrashExportsAHistoryThatTheMembersDoNotKeep` and `TestNoCrashKeepsAFreedSeat`, which each failed once before v0.3.0 | 40 runs with 2,137 crashes passed at 07d0f082, on overloaded cores, until the loop's limit of 30 minutes. The cause is still unknown |
 | 247 variants of seven kinds of file, as people save or type them: settings, deposits, the cluster file, exits, a history, config.yaml and pool.yaml | None was misread |
 
-## The cases of slashing and loss
+## The first cases
 
-Each script ran once at 638036fa, on a busy machine. SHOWS means that its bug was open. At f1ee8e06, only the first still showed.
+Each of the 179 scripts ran once at c2a88c39, with and without its control, on a busy machine: [the output](cases/first-cases.txt). 345 of the 358 runs passed.
 
-```text
-SHOWS        ledger/dead-newcomers-strand-a-key (112 s)
-SHOWS        ledger/stopped-key-signs-after-restore (112 s)
-passes       core/hang-during-start-is-proven (124 s)
-passes       keylife/draft-of-saved-exits-sends-them (48 s)
-passes       ledger/stale-node-is-believed-for-good (101 s)
-passes       ledger/tar-of-live-vault-is-damaged (66 s)
-passes       slash/forked-log-passes-opening (85 s)
-passes       slash/halted-key-signs-after-outage (160 s)
-passes       slash/hung-worker-failover (160 s)
-passes       slash/old-import-gets-no-claim (116 s)
-passes       slash/old-program-after-migration (124 s)
-passes       slash/passed-check-outlasts-migration (128 s)
-passes       slash/shared-node-stale-state (136 s)
-passes       slash/takeover-hides-move (108 s)
-passes       slash/true-vouch-revives-halted-key (164 s)
-passes       slash/unmigrated-restore (100 s)
-passes       slash/vouch-without-view (128 s)
-passes       stress/removed-run-folder-unlocks (60 s)
-passes       suspects/dead-second-import-drops-history (132 s)
-passes       suspects/discard-misses-killed-import (44 s)
-passes       suspects/migration-draft-erases-last-shares (187 s)
-passes       suspects/migration-revives-revoked-hot-key (38 s)
-passes       suspects/snapshot-repeats-fresh-deposits (49 s)
-passes       suspects/unread-log-admits-second-import (120 s)
-passes       suspects/workerless-keeper-proves-stale-disk (208 s)
-passes       tools/all-restored-after-migration (76 s)
-passes       tools/deposit-for-halted-key (56 s)
-passes       tools/founders-gone-operator (123 s)
-passes       tools/founders-gone-pool-folder (80 s)
-passes       tools/halted-key-old-members (36 s)
-passes       tools/halted-key-restart-before-final (136 s)
-passes       tools/halted-key-vouch-after-leaving (132 s)
-```
+| The others | Why |
+|---|---|
+| 6 show their bug | C541, M10, M14, M15, M25 and M68 were open |
+| 4, of two scripts | A fix has broken their set-up. They have [adapted copies](cases/README.md) |
+| 1 | Helm was not installed yet |
+| 2 | Their set-up failed while 600 operators started on the same machine |

@@ -15,3 +15,9 @@ From the project's root, with the programs in `$SPLITKEY_BIN` (default `bin`):
 A run's folder has `record.jsonl` (each command, request, answer and fault), `submitted.jsonl` (all that was sent to the chain, as the proxy saw it), `chain/` and the logs.
 A seed fixes each client's draws, but keys and timing differ. `--rival` adds a competing folder, `--dead` keeps one operator down, and `--faults 0` is the control. A breach is a lead: script it before you call it a bug.
 Keep 2 s slots with `--all-duties`. Disks are tmpfs (no test of fsync), partial signatures are not seen, and the chain, not the checker, verifies signatures.
+
+With v0.3.0's programs in `$SPLITKEY_V030_BIN`:
+- `upgrade.py` takes `wide.py`'s flags. The pool begins on v0.3.0, and the operators and the pool upgrade one by one beside orders, jobs and faults.
+- `rest.py NAME runs/NAME` has the tours `log_room`, `machine` (needs `helm` and PyYAML), `narrow_key` and `drafts`. `lab.py tpm.yaml runs/tpm` cuts the power beside an emulated TPM.
+
+Give the drivers at least eight operators, since they order committees of 7. `check.py` does not know that a drafted policy begins a day later, and reports its blocks as breaches.
