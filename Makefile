@@ -56,7 +56,7 @@ sweep-names := PromisesHold. OneSeedGivesOneTrace NoCrash EachPairOfSeating APol
 	NoRestartRestoreOrVouchRevives OneLiarCannotHaveAKeyHalted MembersThatUpgradeTogether NoLiesAndRestores AViewFitsAnyChains EachLieIsBeatenThoughTheHeads \
 	ReconcileRefusesUpToF EachLieInABatchIsCaught TwoLiarsOfSevenThatEcho EachReleasesBackupRestores ALiarThatTellsTwoOffers \
 	EachLieIsToldAndBeaten ALieInABatchCosts ALiarThatCoversItsTracks EachBranchStaysAsAMapWas APoolOfMadeUpKeysGets \
-	EveryCommandMeetsEveryTrouble DrawnPoolsPassTheCheck InDrawnOutages DrawnPoolsOfWhole EachCommandGoesByEachStanding \
+	EveryCommandMeetsEveryTrouble DrawnPoolsPassTheCheck AFullLogStaysWithinItsRoom InDrawnOutages DrawnPoolsOfWhole EachCommandGoesByEachStanding \
 	APoolThatListsAnothersOperators OnFastLinksNoCrashOfTheLeader CertificatesOfThisBuildVerify
 tests-named = ^Test($(subst $() ,|,$(strip $(1))))
 SWEEPS := $(call tests-named,$(sweep-names))
