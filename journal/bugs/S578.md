@@ -1,6 +1,6 @@
 # S578: the keeper proves a start after a short-lived copy that its linked peers have not met
 
-**Status.** Narrowed twice more, and open. It is listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Narrowed three times more, and open. It is listed under the [known issues](../../docs/limits.md#known-issues).
 
 **Found by.** The developer who fixed [S577](S577.md).
 
@@ -12,8 +12,9 @@
 
 - Peers that restart no longer forget the copy, since they keep the tokens on the disk.
 - Peers that link late are no longer too late. After an absence, a key gets no plan until 2f of its other members have answered the worker's token. A copy that shows then makes a new start, which is not proven.
+- A copy in another place no longer looks like a reboot. A token names its keeper's place, by host name, machine id and path. A keeper that is shown one from elsewhere signs no vote and no handover until 2f + 1 members hold its token, or for 90 s, by when the first stamp has run out.
 
-**What is left.** Each of the first 2f members to answer has never met the copy, has lost its tokens, runs v0.3.0 or lies. Either the worker or the copy must then hold back, and each looks like a case that is promised to sign:
+**What is left.** Each of the first 2f members to answer has lost its tokens, runs v0.3.0 or lies, or has never met a copy that has the same place, as a cloned machine does. Either the worker or the copy must then hold back, and each looks like a case that is promised to sign:
 
 | Who holds back | It looks like | Result |
 |---|---|---|
@@ -21,6 +22,6 @@
 | The worker, until all members have answered | a crash beside a dead member | Not built. That crash would lock the committee out while the chain does not finalise |
 | The copy, by a lease: no unproven start plans an epoch that begins within 5/32 of an epoch, which is a minute on Ethereum | a reboot | Built and taken out. The fault scenario most-clocks-wrong fell from 213 to 130 of 213 duties, and `TestAPoolOfFourWithOneDeadRestartsFromCold` from 32 to 24 of 32 |
 
-**Cost.** The file `peers.tokens`, written at most once a second as peers link, and one more frame for each link. A worker that was away writes no plan while it is cut off.
+**Cost.** The file `peers.tokens`, written at most once a second as peers link, and one more frame for each link. A worker that was away writes no plan while it is cut off. Beside a faulty member, a move or a new container costs 90 s of attestations, and a liar that keeps the old token can make each later reboot cost that too. The status names both waits as `peers_unheard`.
 
-**Tests.** `TestAKeeperProvesNoStartAfterACopyThatNoPeerRemembers`, `TestAWorkerThatWasAwayPlansNothingUntilItHasHeardItsPeers`, `TestAfterAnAbsenceAProofWaitsFor2fMembers`, and the mutants `tokens-end-with-the-process` and `absent-worker-plans-unheard`. `TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet` is expected to fail.
+**Tests.** `TestAKeeperProvesNoStartAfterACopyThatNoPeerRemembers`, `TestAWorkerThatWasAwayPlansNothingUntilItHasHeardItsPeers`, `TestAfterAnAbsenceAProofWaitsFor2fMembers`, `TestACopyThatAMemberHasNotMetSignsNoVoteWhileTheFirstStampLasts`, and `model/chainlog/failovers.go`, whose four controls have mutants. That model also shows both cases that are left. `TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet` is expected to fail.

@@ -14,8 +14,8 @@ Case: late-sighting-is-forgotten
 
 At first later epochs were not read. An outside tester then had nobody watch the first two, and 4 of 4 validators were slashed. Now each later epoch that a member missed must be quiet on the chain too, or else every other member must say that it has no sighting.
 
-**What is left.** A restored witness says that falsely. Members that are all back from before their check then have the same disks and see the same votes, whether those were the old client's or their own. To refuse both would strand each imported key after a restore from backups that its status called current, unless the owner still has the keystore.
+**What is left.** A restored witness says that falsely. Members that are all back from before their check then have the same disks and see the same votes, whether those were the old client's or their own. To refuse both would strand each imported key after a restore from backups that its status called current, unless the owner still has the keystore. `model/chainlog/latesightings.go` shows both sides: with `takesNoDenials` no sighting is lost, and no restored committee ever passes.
 
 **Cost.** A request for rewards for each missed epoch, and one more field in a survey's answer. If at most f members have watched, and the others' nodes have dropped those states, the key waits for an archive node or a second import. After a restore of the others from before the check, a silent member holds the key up in the same way. Rewards show no vote that earned nothing because no block took it in time: to a member that missed it, that client was down.
 
-**Test.** `TestASightingCountsWhileItsOnlyWitnessIsDown`, `TestMembersThatHaveAllMissedACheckGoByTheChain`, `TestARestoreOfAllMembersChangesNoVerdictOnAnImport`, and the model's controls `skipsOpening` and `unreadIsQuiet`. The later epochs have `TestALateSightingCountsWhileItsOnlyWitnessIsDown`, and no model. Expected to fail: `TestALateSightingCountsAfterItsOnlyWitnessIsRestored`.
+**Test.** `TestASightingCountsWhileItsOnlyWitnessIsDown`, `TestMembersThatHaveAllMissedACheckGoByTheChain`, `TestARestoreOfAllMembersChangesNoVerdictOnAnImport`, and the model's controls `skipsOpening` and `unreadIsQuiet`. The later epochs have `TestALateSightingCountsWhileItsOnlyWitnessIsDown`, and the controls `skipsLaterEpochs` and `takesOldDenials`. Expected to fail: `TestALateSightingCountsAfterItsOnlyWitnessIsRestored`.

@@ -1634,7 +1634,7 @@ The same reader went through what had been weakened, or not read again, from `94
 | `bench/restarts.sh` | As strict. The scenario format refuses `only: worker` for the kills that it leaves alone, and they still happen |
 | The drivers of the 11th to 13th checks | **Cannot be read**, since they were not kept. The [record driver](cases/record/driver/README.md) is kept, and has been read |
 
-## With the fix of S1340
+## With the fixes of S1340, S1346, S578 and L964
 
 | Test | Change | Second reader |
 |---|---|---|
@@ -1643,6 +1643,9 @@ The same reader went through what had been weakened, or not read again, from `94
 | `TestAnEndlessWalkKeepsNoSpareOut`, `TestAFallbackServesBesideANodeThatMakesUpParents` | Their liars now confirm their answers. Since S962 they had failed the check, and so never reached the walk | none yet |
 | `TestOneWrongFieldOfTheFirstNodeChangesNoBooks` | Stricter: it excuses no gap, always runs the kinds that it had excused, and has a third chain with an outage ([P1460](../bugs/P1460.md)) | none yet |
 | Mutants `old-state-is-believed`, `unchecked-state-is-believed` | The same bugs in the new code, against the same tests | none yet |
+| `TestPagesOfTwoForksNeverMakeAThirdState` | It failed with [L964](../bugs/L964.md)'s spares: a left page now differs between the forks, so a mixture opens with the right data and secrets, but asks for a rewrite. The test now demands that of each mixture, and compares the rest as before | none yet |
+| `TestACopyThatEndsBeforeASaveIsRestored` | It demands one more share | none yet |
+| `TestAfterAnAbsenceAProofWaitsFor2fMembers`; mutants `import-again-checks-too-soon`, `import-check-counts-the-last-vote` | Only a new argument, and the same text spaced anew | none yet |
 
 ## With the fix of W1500
 

@@ -30,6 +30,8 @@
 - To abandon a ceremony in its last step takes the guardian and a refresh: [P940](../bugs/P940.md).
 - A delegated `pool create` waits five minutes before it exchanges a silent member: [P911](../bugs/P911.md).
 - A start after a hung worker counts as a reboot.
+- An operator that moves beside a faulty member loses 90 s of attestations: [S578](../bugs/S578.md).
+- A member whose certificate of a second import is later than the others' may refuse the key: [S1346](../bugs/S1346.md).
 - One unreadable log holds up its operators' imports for other pools.
 - An operator asks for its node's sync status again before it signs.
 - Each reading of a lane makes one more call, and each save of the vault reads it back.

@@ -11,13 +11,14 @@ const (
 // openings is one import's check by members that act as one, and may forget all that they saw. Its opening is the epochs 1
 // and 2. Their node may drop those at any time. The zero value of each switch is the rule.
 type openings struct {
-	skipsOpening  bool // any two quiet epochs pass a check
-	unreadIsQuiet bool // an epoch that the node has dropped counts as quiet
+	skipsOpening   bool // any two quiet epochs pass a check
+	unreadIsQuiet  bool // an epoch that the node has dropped counts as quiet
+	opensAsPlanned bool // the opening lies where the switch has planned it, however late the handover has come
 }
 
 // openingState has sets of epochs as bits.
 type openingState struct {
-	now                     epoch
+	now, late               epoch
 	live, watched, read     uint8
 	pruned, refused, passed bool
 }
@@ -34,14 +35,21 @@ func (m openings) steps(s openingState, take func(openingState, label)) {
 	step(func(s *openingState) { s.watched, s.now = s.watched|1<<s.now, s.now+1 }, "epoch %d is quiet", s.now)
 	step(func(s *openingState) { s.refused, s.live, s.now = true, s.live|1<<s.now, s.now+1 }, "the outside signer votes in epoch %d", s.now)
 	step(func(s *openingState) { s.refused, s.watched, s.read = false, 0, 0 }, "the members forget what they saw")
+	if s == (openingState{now: 1, late: s.late}) && s.late < 2 {
+		step(func(s *openingState) { s.late++ }, "the handover has come an epoch later")
+	}
 	step(func(s *openingState) { s.pruned = true }, "their node drops its old states")
 	for e := epoch(1); e <= 2 && e+1 < s.now; e++ {
 		if s.pruned && m.unreadIsQuiet || !s.pruned && s.live&(1<<e) == 0 {
 			step(func(s *openingState) { s.read |= 1 << e }, "they read epoch %d as quiet", e)
 		}
 	}
+	opening := uint8(theOpening)
+	if m.opensAsPlanned {
+		opening &= theOpening >> s.late
+	}
 	isLongQuiet := s.now > 2 && s.watched>>(s.now-2) == 0b11
-	if !s.refused && isLongQuiet && ((s.watched|s.read)&theOpening == theOpening || m.skipsOpening) {
+	if !s.refused && isLongQuiet && ((s.watched|s.read)&opening == opening || m.skipsOpening) {
 		step(func(s *openingState) { s.passed = true }, "the check passes")
 	}
 }

@@ -77,6 +77,9 @@ var planted = map[string]string{
 	// Rival imports.
 	"ignoresSightings":       "import-check-ignores-a-sighting",
 	"skipsOpening":           "import-check-skips-its-first-epochs",
+	"opensAsPlanned":         "import-check-opens-as-planned",
+	"skipsLaterEpochs":       "import-check-skips-later-epochs",
+	"takesOldDenials":        "import-check-takes-old-denials",
 	"unreadIsQuiet":          "import-check-takes-unread-for-quiet",
 	"migrationClaimsNothing": "claim-not-at-the-migration",
 	"beforeStop":             "next-pool-before-the-stop",
@@ -85,6 +88,12 @@ var planted = map[string]string{
 	"passesOnOldReading":     "import-check-on-an-old-reading",
 	"unreadLogIsEmpty":       "import-takes-an-unread-log-for-empty",
 	"passesUnderMandate":     "import-check-ignores-a-mandate",
+
+	// Copies of an operator.
+	"tokensInMemory":  "tokens-end-with-the-process",
+	"plansUnheard":    "absent-worker-plans-unheard",
+	"copyVotesAtOnce": "copy-votes-at-once",
+	"fewHearTheCopy":  "copy-votes-on-few-answers",
 
 	// Watermarks.
 	"anySource":     "vote-with-any-source",
@@ -193,7 +202,7 @@ var planted = map[string]string{
 
 // settings are the switches that weaken no rule.
 var settings = []string{
-	"thief", "expires", "fastFinality", "wantsStalls", "merges", "migrates", "safetyOnly", "lyingNode", "firstIsDead", "stolen",
+	"samePlace", "losesDisks", "restoresWitness", "takesNoDenials", "thief", "expires", "fastFinality", "wantsStalls", "merges", "migrates", "safetyOnly", "lyingNode", "firstIsDead", "stolen",
 	"beforeClaims",
 	"noCommand",
 }
@@ -203,7 +212,7 @@ const noCodeYet = "readsEarly"
 
 func TestEachControlHasAPlantedBug(t *testing.T) {
 	var controls []string
-	for _, m := range []any{discards{}, pledges{}, world{}, imports{}, rivals{}, sightings{}, openings{}, successions{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, standings{}, lineages{}} {
+	for _, m := range []any{discards{}, pledges{}, world{}, imports{}, rivals{}, sightings{}, openings{}, lateSightings{}, failovers{}, successions{}, watermarks{}, dealings{}, checks{}, thefts{}, copies{}, versions{}, replacements{}, migrations{}, branches{}, halts{}, leases{}, standings{}, lineages{}} {
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(m)) {
 			if field.Type.Kind() == reflect.Bool && field.Name != noCodeYet && !slices.Contains(settings, field.Name) {
 				controls = append(controls, field.Name)

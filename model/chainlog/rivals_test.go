@@ -28,6 +28,7 @@ func TestOpenings(t *testing.T) {
 	expect(t, "a gap", openings{}, passesAfterAGap)
 	expect(t, "skipsOpening", openings{skipsOpening: true}, faultsPassNothing)
 	expect(t, "unreadIsQuiet", openings{unreadIsQuiet: true}, faultsPassNothing)
+	expect(t, "opensAsPlanned", openings{opensAsPlanned: true}, faultsPassNothing)
 }
 
 func TestSuccessions(t *testing.T) {

@@ -44,6 +44,11 @@ func TestPagesOfTwoForksNeverMakeAThirdState(t *testing.T) {
 			continue
 		}
 		must(t, err)
+		// The other fork's spares have secrets that this one has erased, so a mixture must be written anew.
+		if isMixed := !slices.Equal(mixed, ours) && !slices.Equal(mixed, theirs); opened.Interrupted != isMixed {
+			t.Fatalf("with the pages %b of the other fork, the vault needs a rewrite: %v", choice, opened.Interrupted)
+		}
+		opened.Interrupted = false
 		if !reflect.DeepEqual(*opened, ourStates[1]) && !reflect.DeepEqual(*opened, theirStates[1]) {
 			t.Fatalf("with the pages %b of the other fork, the vault opens in a state that is the last of neither", choice)
 		}

@@ -43,7 +43,7 @@ var ErrNeedsRewrite = errors.New("the vault must be written whole")
 //
 // No write ever touches a page that the last saved state needs. An append has two steps, each with its fsync:
 //  1. The change goes at the end, with new pages for its secrets and for the neighbours of those that it erases.
-//  2. The mark names the new change, and zeros go over the pages that the secrets have left.
+//  2. The mark names the new change, and the pages that had an erased secret are written without it.
 //
 // So only a change past the mark can be torn. Any other flaw is damage, and never brings an earlier state back.
 type Paged struct {
@@ -53,6 +53,7 @@ type Paged struct {
 	pages   uint32                  // in the file
 	base    uint32                  // pages in the file when it was last written whole
 	secrets map[uint32][]SecretName // by page
+	spares  map[uint32][]SecretName // by page that a change has left
 	sums    []uint32                // by page, if the file is tidy
 	buffer  []byte                  // for readsBack
 }
@@ -100,6 +101,7 @@ func (p *Paged) Copy(whole *Change) ([]byte, error) {
 // sealWhole begins a new file, and returns it.
 func (p *Paged) sealWhole(whole *Change) ([]byte, error) {
 	p.mark, p.last, p.pages, p.secrets = nil, changeID{}, firstChangePage, map[uint32][]SecretName{}
+	p.spares = map[uint32][]SecretName{}
 	_, _ = rand.Read(p.fileID[:]) // never fails
 	file, err := p.encode(make([]byte, offsetOf(firstChangePage)), whole, nil, nil)
 	if err != nil {
@@ -151,8 +153,8 @@ func (p *Paged) Append(change *Change) error {
 		return ErrNeedsRewrite
 	}
 	overwrites := map[uint32][]byte{markPage: p.sealMark(p.last)}
-	for _, page := range left {
-		overwrites[page] = blankPage[:]
+	if len(left) > 0 {
+		p.thinSpares(f, overwrites)
 	}
 	if err == nil {
 		err = writeSynced(f, overwrites)
@@ -193,6 +195,7 @@ func (p *Paged) leave(f disk.Editable, erased []SecretName) (pages []uint32, nei
 		}
 		clear(secrets)
 		pages = append(pages, page)
+		p.spares[page] = p.secrets[page]
 		delete(p.secrets, page)
 	}
 	return pages, neighbours, missing == 0

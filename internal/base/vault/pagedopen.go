@@ -103,12 +103,13 @@ func (p *Paged) read(file []byte, opened *Opened) error {
 			left[page] = true
 		}
 	}
+	var spare []uint32
 	p.secrets = map[uint32][]SecretName{}
 	for _, c := range changes {
 		opened.Data = append(opened.Data, c.data)
 		for page := c.firstSecrets; page < c.end; page++ {
 			if left[page] {
-				tidy = tidy && bytes.Equal(pageOf(file, page), blankPage[:])
+				spare = append(spare, page)
 				continue
 			}
 			secrets, of := p.openSecrets(pageOf(file, page), page)
@@ -121,6 +122,7 @@ func (p *Paged) read(file []byte, opened *Opened) error {
 			clear(secrets)
 		}
 	}
+	tidy = p.readSpares(file, spare) && tidy
 	if opened.Interrupted = !tidy; tidy {
 		p.mark = mark
 	}

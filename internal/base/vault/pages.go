@@ -20,13 +20,14 @@ import (
 //     many earlier ones it leaves (4), the data's size (8), its random id (16), that of the change before it (16), the
 //     number (4) of each page that it leaves, and the data.
 //   - each of its pages of secrets, `s`: sealed: its change's id (16), a count (1), and up to 126 shares (32). A page that
-//     a later change has left is zeros.
+//     a later change has left keeps those of the vault's shares that first lay in it, for a restore of a cut copy. With
+//     none it is zeros, as it always is from v0.3.0.
 //
 // A change's data is the records of all that is new or different, with no shares, and then a `share database change`. That
 // names each share by the first 16 bytes of its SHA-256.
 //
-// A save appends the change, and syncs. Then it writes the mark, wipes the pages that it has left, and syncs again. The
-// shares that stay of such a page move to the change's own pages. A reader drops a torn change past the mark, and does
+// A save appends the change, and syncs. Then it writes the mark, takes the erased shares out of their pages, and syncs again.
+// The shares that stay of such a page move to the change's own pages. A reader drops a torn change past the mark, and does
 // without a torn mark if all else is whole. Any other flaw is damage, so a cut copy never reads as an earlier state, nor a
 // mixture of two copies as a third. The file is written whole, under a new id, once it has three times the size that it
 // needs. That also happens after an interrupted save, if somebody else has touched the file or may have it open, and when

@@ -20,6 +20,8 @@ type Stamper interface {
 	MayPlan() bool
 	// MayPlanWith reports whether our start's proof holds for a committee's keys. It must not wait.
 	MayPlanWith(members []cluster.OperatorID) bool
+	// MayVoteWith reports whether an earlier keeper would learn that we have voted or handed over. It must not wait.
+	MayVoteWith(members []cluster.OperatorID) bool
 	// Revoke says that no plan up to an epoch shows a pass of the start check to a later start. It must not wait.
 	Revoke(through duty.Epoch)
 }
@@ -87,6 +89,16 @@ func (g *Guard) CanStamp() bool {
 	g.store.memory.Lock()
 	defer g.store.memory.Unlock()
 	return g.store.stamping.stamper == nil || g.store.stamping.stamper.MayPlan()
+}
+
+// checkNoCopy fails while an earlier keeper could prove a disk that lacks what we sign.
+func (s *Store) checkNoCopy(v *cluster.Validator) error {
+	s.memory.Lock()
+	defer s.memory.Unlock()
+	if s.stamping.stamper != nil && !s.stamping.stamper.MayVoteWith(v.Operators) {
+		return ErrMayBeACopy
+	}
+	return nil
 }
 
 // stampAndWrite tells the stamper of any new plan before write can put it on the disk. In the other order, a kill could

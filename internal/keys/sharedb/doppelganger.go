@@ -74,6 +74,11 @@ func (v *ValidatorShares) noteChecks(cert Backed, beforeGenesis bool) {
 // sourceLag is how far the source of the last unchecked vote lies before a check: that vote is an epoch before the check.
 const sourceLag = 2
 
+// SurroundNoVoteBefore raises the least source to that of any vote from before an epoch.
+func (s *CertifiedShare) SurroundNoVoteBefore(epoch duty.Epoch) {
+	s.LeastSource = max(s.LeastSource, max(epoch, sourceLag)-sourceLag)
+}
+
 // skipLastVote begins the check of an import of the witnesses' log an epoch later than its low watermark allows. That log
 // left no room for a node that shows the old client's last vote in the next epoch.
 func (s *CertifiedShare) skipLastVote() {
@@ -92,13 +97,13 @@ func checkOf(cert Backed) DoppelgangerCheck {
 		return DoppelgangerCheck{DoppelgangerChecking, max(ownFrom, DoppelgangerEpochs) - DoppelgangerEpochs, ownFrom}
 	}
 	// A first import's record is final, as a rule, as the epoch before its first epoch begins.
-	earliest := max(cert.Logged.FirstEpoch, 1) - 1
-	ours := earliest
-	if cert.Generation > 0 { // another member may have a certificate for an earlier epoch than ours
-		earliest, ours = cert.Logged.FirstEpoch+1, cert.LowWatermark.Target+1
+	first := max(cert.Logged.FirstEpoch, 1) - 1
+	if cert.Generation > 0 {
+		// Others may have a certificate for an earlier epoch. We then take their votes for a stranger's, which is safe.
+		first = cert.LowWatermark.Target + 1
 	}
-	afterHistory := cert.History.Target + 1
-	return DoppelgangerCheck{DoppelgangerChecking, max(ours, afterHistory), max(earliest, afterHistory) + DoppelgangerEpochs}
+	first = max(first, cert.History.Target+1)
+	return DoppelgangerCheck{DoppelgangerChecking, first, first + DoppelgangerEpochs}
 }
 
 // Current returns the newest sharing but for a stop. Only its doppelganger check runs: an import ends the checks of the

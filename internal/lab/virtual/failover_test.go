@@ -63,6 +63,17 @@ func TestAWorkerThatWasAwayPlansNothingUntilItHasHeardItsPeers(t *testing.T) {
 	}
 }
 
+// Operator 4 is away while the copy runs. Beside a liar, its word would be enough for the worker to plan slot 8 again.
+func TestACopyThatAMemberHasNotMetSignsNoVoteWhileTheFirstStampLasts(t *testing.T) {
+	t.Parallel()
+	const scenario = `{validators: 4, slots: 20, slots_per_epoch: 4, proposal_share: 0, events: [
+		{at: 6.2, who: {ids: [1]}, only: worker, do: kill}, {at: 6.5, who: {ids: [4]}, do: kill}, {at: 7, for: 13, who: {ids: [1]}, do: twin}]}`
+	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.ExpectNoneLanded(8, 14)
+		n.ExpectAllLanded(15, 19)
+	})
+}
+
 // Only operator 2 has met the copy, and is gone. Operator 3 stands for a liar, which could have met it and not say so.
 func TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet(t *testing.T) {
 	t.Parallel()

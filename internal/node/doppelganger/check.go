@@ -283,7 +283,12 @@ func (c *Checker) save(verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) er
 				delete(verdicts, key)
 				continue
 			}
-			contents.Change(key, func(v *sharedb.ValidatorShares) { v.Current().Doppelganger = verdict })
+			contents.Change(key, func(v *sharedb.ValidatorShares) {
+				v.Current().Doppelganger = verdict
+				if seen := c.observations[key]; verdict.Passed() && seen.later < seen.from {
+					v.Current().SurroundNoVoteBefore(seen.from)
+				}
+			})
 		}
 		return len(verdicts) > 0
 	})

@@ -44,16 +44,34 @@ func (t *Tokens) askAgain() {
 	}
 }
 
-func (t *Tokens) hasHeardEnough(members []cluster.OperatorID) bool {
+func (t *Tokens) count(members []cluster.OperatorID, counts func(question) bool) (n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	heard := 0
 	for _, member := range members {
-		if t.questions[member].isSettled() {
-			heard++
+		if counts(t.questions[member]) {
+			n++
 		}
 	}
+	return n
+}
+
+func (t *Tokens) hasHeardEnough(members []cluster.OperatorID) bool {
+	heard := t.count(members, question.isSettled)
 	return heard >= 2*cluster.Tolerated(len(members))
+}
+
+// await reports whether a wait for the peers' answers is over. If it is not, the status names it until it is.
+func (s *Stamps) await(isOver func() bool) bool {
+	if isOver() {
+		return true
+	}
+	s.lastWait.Store(&isOver)
+	return false
+}
+
+func (s *Stamps) awaitsPeers() bool {
+	isOver := s.lastWait.Load()
+	return isOver != nil && !(*isOver)()
 }
 
 // NoteAbsence has the keeper's proofs rest on the peers' tokens too, until the stamp ends. Call it before Prove.
@@ -77,5 +95,8 @@ func (s *Stamps) Disproved() bool {
 
 // MayPlanWith implements slashing.Stamper.
 func (s *Stamps) MayPlanWith(members []cluster.OperatorID) bool {
-	return !s.restsOnTokens() || s.tokens.hasHeardEnough(members) && !s.Disproved()
+	if !s.restsOnTokens() {
+		return true
+	}
+	return s.await(func() bool { return !s.restsOnTokens() || s.tokens.hasHeardEnough(members) }) && !s.Disproved()
 }

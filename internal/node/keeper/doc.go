@@ -14,6 +14,8 @@
 //     a worker dies overdue. A shorter stall of the worker alone is a start too, but keeps the stamp, unless a peer
 //     shows that a copy has run meanwhile: see [Tokens]. After an absence of over two seconds, a key gets no plan until
 //     2f of its other members have been heard on that. A copy that shows later makes a new start, which is not proven.
+//   - A keeper that a peer shows to follow one on another machine, or in another folder, may be such a copy. For 90 seconds
+//     its worker signs no vote and no handover, unless 2f+1 of the key's other members hold its token.
 //   - A TPM may hold the stamp too. Before each plan is written, the TPM is up to date or blank. To spare its flash, it
 //     holds a stamp only while the source stands still, and after a stop. It takes a new doubt epoch only once a
 //     committee has agreed on a vote since the start. A twin takes the stamp from the TPM too. The TPM is read before each

@@ -14,10 +14,10 @@ func TestAfterAnAbsenceAProofWaitsFor2fMembers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := booted(t, nil)
 		var ours, theirs *keeper.Tokens
-		theirs = keeper.NewTokens(booted(t, nil).Stamps, identity, time.Now, func(_ cluster.OperatorID, frame []byte) { ours.Frame(2, frame) })
+		theirs = keeper.NewTokens(booted(t, nil).Stamps, identity, "here", time.Now, func(_ cluster.OperatorID, frame []byte) { ours.Frame(2, frame) })
 		startWorker := func() {
 			m.start(m.disk)
-			ours = keeper.NewTokens(m.Stamps, identity, time.Now, func(to cluster.OperatorID, frame []byte) {
+			ours = keeper.NewTokens(m.Stamps, identity, "here", time.Now, func(to cluster.OperatorID, frame []byte) {
 				if to == 2 {
 					theirs.Frame(1, frame)
 				}
@@ -42,7 +42,7 @@ func TestAfterAnAbsenceAProofWaitsFor2fMembers(t *testing.T) {
 		time.Sleep(time.Second)
 		expect("once the old peer has had its time", true)
 
-		keeper.NewTokens(booted(t, nil).Stamps, identity, time.Now, func(_ cluster.OperatorID, frame []byte) { ours.Frame(3, frame) }).Linked(1)
+		keeper.NewTokens(booted(t, nil).Stamps, identity, "here", time.Now, func(_ cluster.OperatorID, frame []byte) { ours.Frame(3, frame) }).Linked(1)
 		m.NoteAbsence()
 		time.Sleep(time.Second)
 		expect("while a peer that has tokens is silent", false)
@@ -55,5 +55,48 @@ func TestAfterAnAbsenceAProofWaitsFor2fMembers(t *testing.T) {
 		startWorker()
 		m.Prove(t.Context())
 		expect("after a start that is not proven", true)
+	})
+}
+
+func TestAKeeperInAnotherPlaceVotesOnce2fPlus1MembersHoldItsTokenOrTheFirstStampHasRunOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stamps *keeper.Stamps
+		var ours *keeper.Tokens
+		peers := map[cluster.OperatorID]*keeper.Tokens{}
+		for id := cluster.OperatorID(2); id <= 4; id++ {
+			peers[id] = keeper.NewTokens(booted(t, nil).Stamps, identity, "", time.Now, func(_ cluster.OperatorID, frame []byte) { ours.Frame(id, frame) })
+		}
+		startKeeper := func(place string) {
+			stamps = booted(t, nil).Stamps
+			ours = keeper.NewTokens(stamps, identity, place, time.Now, func(to cluster.OperatorID, frame []byte) { peers[to].Frame(1, frame) })
+			stamps.Expect(time.Hour, time.Hour)
+			ours.Linked(2)
+			ours.Linked(3)
+		}
+		expect := func(when string, want bool) {
+			t.Helper()
+			if votes := stamps.MayVoteWith([]cluster.OperatorID{1, 2, 3, 4}); votes != want || stamps.Status().AwaitsPeers == want {
+				t.Errorf("%s, it may vote: %v, and says %+v", when, votes, stamps.Status())
+			}
+		}
+		startKeeper("here")
+		expect("at first", true)
+		startKeeper("here")
+		expect("after a reboot", true)
+		startKeeper("there")
+		expect("in another place", false)
+		startKeeper("there")
+		expect("after a second start there", false)
+		ours.Linked(4)
+		expect("once all hold its token", true)
+
+		startKeeper("elsewhere")
+		stamps.Expect(time.Hour+80*time.Second, 2*time.Hour)
+		expect("after 80 s", false)
+		stamps.Expect(time.Hour+91*time.Second, 2*time.Hour)
+		expect("after 91 s", true)
+		time.Sleep(91 * time.Second)
+		startKeeper("elsewhere")
+		expect("after a later reboot", true)
 	})
 }

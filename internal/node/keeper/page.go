@@ -38,6 +38,10 @@ type Page struct {
 
 	passesFrom atomic.Uint64 // as in Stamps
 	passesSeal atomic.Uint64 // the digest's first word as of that, since a worker of v0.3.0 changes only the digest
+
+	began     atomic.Int64 // when the keeper's first worker ran, on the monotonic clock
+	hasMoved  atomic.Bool  // a peer has shown a token of a keeper in another place
+	hasWaited atomic.Bool  // any stamp of such a keeper has run out
 }
 
 func (p *Page) writePasses(from duty.Epoch, s stamp) {

@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
@@ -25,11 +26,12 @@ type Link struct {
 
 // Stamps is the worker's part: it keeps one store's stamp in the keeper and in the TPM. It is safe for concurrent use.
 type Stamps struct {
-	link       *Link         // nil with no keeper
-	chip       *chip         // nil with no TPM
-	tokens     *Tokens       // nil until NewTokens
-	alarmAt    time.Duration // belongs to the caller of Expect
-	beginsAnew func()        // called at each start that the keeper does not prove
+	link       *Link                       // nil with no keeper
+	chip       *chip                       // nil with no TPM
+	tokens     *Tokens                     // nil until NewTokens
+	alarmAt    time.Duration               // belongs to the caller of Expect
+	beginsAnew func()                      // called at each start that the keeper does not prove
+	lastWait   atomic.Pointer[func() bool] // see await
 
 	mu       sync.Mutex // never held while we wait
 	stamp    stamp      // its digest is of all the plans that the disk may have
@@ -223,6 +225,7 @@ func (s *Stamps) Expect(now, due time.Duration) {
 	}
 	s.link.Page.due.Store(int64(due))
 	s.link.Page.lastDue.Store(int64(due))
+	s.link.Page.noteAge(now)
 	if grace := s.alarmAt - due; grace < leastGrace || grace > mostGrace {
 		s.alarmAt = due + mostGrace - leastGrace
 		s.link.SetAlarm(s.alarmAt - now)
@@ -235,6 +238,8 @@ type Status struct {
 	Stamped  bool   `json:"keeper_has_stamp"`
 	TPM      bool   `json:"tpm"`
 	TPMFault string `json:"tpm_fault,omitempty"` // why the TPM is out of reach, so that no plan is written
+	// AwaitsPeers says that a plan or a vote waits until more peers have answered whether a copy of the operator has run.
+	AwaitsPeers bool `json:"awaits_peers,omitempty"`
 }
 
 // Status never waits.
@@ -242,6 +247,7 @@ func (s *Stamps) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := Status{Keeper: s.link != nil, Stamped: s.known && !s.twinned && s.era != noEra, TPM: s.chip != nil}
+	status.AwaitsPeers = s.awaitsPeers()
 	if s.chip != nil {
 		if err := s.chip.fault(); err != nil {
 			status.TPMFault = err.Error()

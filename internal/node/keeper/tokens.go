@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,8 +16,9 @@ import (
 // Layout: A keeper's token
 //
 // The frame is the tag 0x81, a kind (1; 1 is the sender's own token, 2 one that it hands back, and 3 the receiver's, which ends
-// an answer), a number that stands for the keeper (8), the time in Unix nanoseconds (8), and an HMAC-SHA256 (32) of those two
-// that only the operator can check. It goes only to peers of link version 11 or later. v0.3.0 drops it.
+// an answer), numbers that stand for the keeper's place (4) and for the keeper (4), the time in Unix nanoseconds (8), and
+// an HMAC-SHA256 (32) of those that only the operator can check.
+// It goes only to peers of link version 11 or later. v0.3.0 drops it.
 
 const (
 	// TokenTag begins a token's frame. On a link of a version before TokenVersion, it begins a frame of the old log.
@@ -57,10 +57,11 @@ type Tokens struct {
 // heldTokens are a peer's last token, and its last from another keeper than that one's.
 type heldTokens struct{ last, other token }
 
-// NewTokens must be called before the first proof. Its clock is the wall clock.
-func NewTokens(s *Stamps, identity ed25519.PrivateKey, now func() time.Time, send func(cluster.OperatorID, []byte)) *Tokens {
+// NewTokens must be called before the first proof. Its place is from PlaceOf, and its clock is the wall clock.
+func NewTokens(s *Stamps, identity ed25519.PrivateKey, place string, now func() time.Time, send func(cluster.OperatorID, []byte)) *Tokens {
+	key := derive(identity, "token")
 	if s.link != nil {
-		s.link.Page.number.CompareAndSwap(0, rand.Uint64()|1)
+		s.link.Page.number.CompareAndSwap(0, drawNumber(key, place))
 		s.link.Page.since.CompareAndSwap(0, now().UnixNano())
 		s.beginsAnew = func() {
 			s.link.Page.since.Store(now().UnixNano())
@@ -68,7 +69,7 @@ func NewTokens(s *Stamps, identity ed25519.PrivateKey, now func() time.Time, sen
 		}
 	}
 	s.tokens = &Tokens{
-		stamps: s, key: derive(identity, "token"), now: now, send: send,
+		stamps: s, key: key, now: now, send: send,
 		changed: make(chan struct{}, 1), peers: map[cluster.OperatorID]heldTokens{}, questions: map[cluster.OperatorID]question{},
 	}
 	return s.tokens
@@ -112,8 +113,8 @@ func (t *Tokens) Frame(from cluster.OperatorID, frame []byte) {
 		t.send(from, frameOf(endOfAnswer, token(frame[2:])))
 	case frame[1] == endOfAnswer:
 		t.noteQuestion(from, func(q *question) { q.answered = true })
-	case frame[1] == returnedToken && t.showsACopy(token(frame[2:])):
-		t.stamps.NoteTwin()
+	case frame[1] == returnedToken:
+		t.hearReturned(token(frame[2:]))
 	}
 }
 
@@ -121,7 +122,7 @@ func (t *Tokens) hold(peer cluster.OperatorID, given token) (other token) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	held := t.peers[peer]
-	if held.last.keeper() != given.keeper() {
+	if held.last.keeper() != given.keeper() && !held.keepsOther(given) {
 		held.other = held.last
 	}
 	t.peers[peer] = heldTokens{given, held.other}
@@ -129,9 +130,17 @@ func (t *Tokens) hold(peer cluster.OperatorID, given token) (other token) {
 	return held.other
 }
 
-// showsACopy reports whether a token is from another keeper of ours, and from the time that our stamp stands for.
-func (t *Tokens) showsACopy(returned token) bool {
+// hearReturned heeds a token of another keeper of ours. One from the time that our stamp stands for shows a copy.
+func (t *Tokens) hearReturned(returned token) {
 	link, sealed := t.stamps.link, t.seal(returned.keeper(), returned.time())
-	return link != nil && hmac.Equal(sealed[:], returned[:]) && returned.keeper() != link.Page.number.Load() &&
-		link.Page.since.Load() < returned.time() && returned.time() <= t.now().Add(largestStep).UnixNano()
+	isOurs := link != nil && hmac.Equal(sealed[:], returned[:])
+	if !isOurs || returned.keeper() == link.Page.number.Load() {
+		return
+	}
+	if placeIn(returned.keeper()) != placeIn(link.Page.number.Load()) {
+		link.Page.hasMoved.Store(true)
+	}
+	if link.Page.since.Load() < returned.time() && returned.time() <= t.now().Add(largestStep).UnixNano() {
+		t.stamps.NoteTwin()
+	}
 }

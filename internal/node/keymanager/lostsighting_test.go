@@ -74,6 +74,21 @@ func TestALateSightingCountsWhileItsOnlyWitnessIsDown(t *testing.T) {
 	afterALateSighting(t, true, func(p *pool, _ *memdisk.Disk) { p.stop(4) })
 }
 
+// The others are back during epoch 17, so they take its vote for one that may be their own. Member 4 sees it once it has ended.
+func TestADenialCoversNoLaterSighting(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
+		for _, m := range p.op {
+			m.archive, m.liveIn[17] = true, true
+		}
+		p.until(17)
+		p.stop(4)
+		if p.listenUntil(28, 1, 2, 3); p.op[1].signs(d) {
+			p.Error("member 1 signs, although member 4 has said nothing since the key was live")
+		}
+	})
+}
+
 func TestALateVoteIsOurOwnIfEveryMemberDeniesASighting(t *testing.T) {
 	afterALateSighting(t, false, func(*pool, *memdisk.Disk) {})
 }

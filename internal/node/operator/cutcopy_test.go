@@ -53,7 +53,7 @@ func TestACopyThatEndsBeforeASaveIsRestored(t *testing.T) {
 	}{
 		"before a new share":       {beforeErasure[:afterThird], 3, 0, nil},
 		"within a save":            {beforeErasure[:afterFourth-1], 3, 0, nil},
-		"before an erasure":        {testpool.Must(fs.ReadFile(sharedb.File))[:afterFourth], 2, 2, nil},
+		"before an erasure":        {testpool.Must(fs.ReadFile(sharedb.File))[:afterFourth], 3, 1, nil},
 		"within the first change":  {file: beforeErasure[:9000], err: vault.ErrDamaged},
 		"not cut, but a bit wrong": {file: flipped, err: vault.ErrDamaged},
 	} {

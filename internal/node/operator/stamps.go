@@ -36,7 +36,7 @@ func (o *operator) pinnedTPM() keeper.TPM {
 
 func (o *operator) openStamps() (io.Closer, error) {
 	o.stamps = keeper.NewStamps(o.store, o.shareDB.Contents().Identity, o.controls.Keeper, o.pinnedTPM())
-	o.tokens = keeper.NewTokens(o.stamps, o.shareDB.Contents().Identity, o.seams.Now, o.sendToken)
+	o.tokens = keeper.NewTokens(o.stamps, o.shareDB.Contents().Identity, keeper.PlaceOf(o.dir), o.seams.Now, o.sendToken)
 	if err := o.tokens.Load(filepath.Join(o.dir, TokensFile)); err != nil {
 		o.warnOfTokens(err)
 	}

@@ -1,0 +1,36 @@
+package chainlog
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestFailovers(t *testing.T) {
+	for f := 1; f <= 2; f++ {
+		t.Run(fmt.Sprint("f=", f), func(t *testing.T) {
+			expect(t, "the rules", failovers{f: f, liars: f}, holds)
+			expect(t, "a dead member", failovers{f: f}, copyVotes)
+			expect(t, "a clone, and no liar", failovers{f: f, samePlace: true}, holds)
+			expect(t, "tokensInMemory", failovers{f: f, liars: f, tokensInMemory: true}, oneVoter)
+			expect(t, "plansUnheard", failovers{f: f, liars: f, plansUnheard: true}, oneVoter)
+			expect(t, "copyVotesAtOnce", failovers{f: f, liars: f, copyVotesAtOnce: true}, oneVoter)
+			expect(t, "fewHearTheCopy", failovers{f: f, liars: f, fewHearTheCopy: true}, oneVoter)
+
+			expect(t, "open: a clone beside liars", failovers{f: f, liars: f, samePlace: true}, oneVoter)
+			expect(t, "open: lost tokens", failovers{f: f, liars: f, losesDisks: true}, oneVoter)
+		})
+	}
+}
+
+func TestLateSightings(t *testing.T) {
+	expectAll(t, passesAfterARestore, map[lateSightings]string{
+		{skipsLaterEpochs: true}: staysRefused,
+		{takesOldDenials: true}:  staysRefused,
+	})
+	expect(t, "open: a restored witness", lateSightings{restoresWitness: true}, staysRefused)
+
+	// The one rule that closes that strands every key whose members are restored.
+	strict := lateSightings{restoresWitness: true, takesNoDenials: true}
+	expect(t, "no denials", strict, holds)
+	check(t, "no denials, and no pass after a restore", holds, func() result { return search(strict, passesAfterARestore) })
+}
