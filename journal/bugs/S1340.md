@@ -12,6 +12,8 @@
 
 One call that returns both block and answer was not chosen: it needs a call with no recipient, which strict nodes refuse, and its answer may have 24 KiB, or 766 claims.
 
+At first the check took the block's time from a field that an operator with no genesis time sets to zero, so it refused every node. `TestRecordsFromBeforeGenesisCountWithNoGenesisTime` showed that.
+
 **Cost.** No more requests. The chain needs the proxy, which any chain has on which `pool deploy` has run.
 
 **Test.** `TestABalancersOneStaleAnswerIsRefused`, `TestAConfirmationSucceedsOnlyForItsBlockAndItsAnswer` (against geth), the model's control `checksApart`, and the mutant `check-confirms-another-answer`.

@@ -24,8 +24,9 @@ func TestFailovers(t *testing.T) {
 
 func TestLateSightings(t *testing.T) {
 	expectAll(t, passesAfterARestore, map[lateSightings]string{
-		{skipsLaterEpochs: true}: staysRefused,
-		{takesOldDenials: true}:  staysRefused,
+		{skipsLaterEpochs: true}:  staysRefused,
+		{takesOldDenials: true}:   staysRefused,
+		{forgivesUnwatched: true}: staysRefused,
 	})
 	expect(t, "open: a restored witness", lateSightings{restoresWitness: true}, staysRefused)
 

@@ -8,9 +8,10 @@ const passesAfterARestore = "goal: members that are back from before their check
 type lateSightings struct {
 	restoresWitness bool // no weakening: the last member may go back to before its sighting
 
-	skipsLaterEpochs bool // missed epochs after the opening do not count
-	takesOldDenials  bool // a denial counts for epochs that end after it was given
-	takesNoDenials   bool // stricter than the rule: each missed epoch must be quiet on the chain
+	skipsLaterEpochs  bool // missed epochs after the opening do not count
+	takesOldDenials   bool // a denial counts for epochs that end after it was given
+	forgivesUnwatched bool // a member that has run throughout has no sighting of a vote from before its check began
+	takesNoDenials    bool // stricter than the rule: each missed epoch must be quiet on the chain
 }
 
 // lateState counts epochs from 1.
@@ -18,6 +19,7 @@ type lateState struct {
 	now, quietFrom, deniedIn epoch
 	votedIn                  epoch // the first that has a vote on the chain
 	ownVotes, seen, passed   bool
+	unwatched                bool
 }
 
 func (lateSightings) start() lateState { return lateState{now: 1, quietFrom: 1} }
@@ -40,9 +42,12 @@ func (m lateSightings) steps(s lateState, take func(lateState, label)) {
 		return
 	}
 	step(func(s *lateState) { vote(s); s.seen = true }, "the last member alone sees the outside signer in epoch %d", s.now)
+	if !s.seen {
+		step(func(s *lateState) { vote(s); s.seen, s.unwatched = true, true }, "the outside signer votes in epoch %d, before the record is final", s.now)
+	}
 	if m.restoresWitness && s.seen {
 		step(func(s *lateState) { s.deniedIn = s.now }, "the last member is restored, and denies a sighting")
-	} else if !s.seen {
+	} else if !s.seen || s.unwatched && m.forgivesUnwatched {
 		step(func(s *lateState) { s.deniedIn = s.now }, "the last member denies a sighting")
 	}
 	isDenied := s.deniedIn > s.quietFrom || m.takesOldDenials && s.deniedIn > 0

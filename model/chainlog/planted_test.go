@@ -77,6 +77,7 @@ var planted = map[string]string{
 	// Rival imports.
 	"ignoresSightings":       "import-check-ignores-a-sighting",
 	"skipsOpening":           "import-check-skips-its-first-epochs",
+	"forgivesUnwatched":      "import-check-forgives-votes-since-its-start",
 	"opensAsPlanned":         "import-check-opens-as-planned",
 	"skipsLaterEpochs":       "import-check-skips-later-epochs",
 	"takesOldDenials":        "import-check-takes-old-denials",

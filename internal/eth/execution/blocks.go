@@ -19,6 +19,8 @@ type Block struct {
 	Parent  duty.Root
 	Time    uint64 // anchor.Clock reads it
 	BaseFee uint64 // in wei for each gas
+
+	ownTime uint64 // as Time, which a reader that knows no genesis sets to zero
 }
 
 // Head returns the node's latest block.
@@ -62,7 +64,7 @@ func (c *Client) block(ctx context.Context, method string, which any) (Block, er
 	if b.Number == nil || b.Hash == nil || b.ParentHash == nil || b.Timestamp == nil {
 		return Block{}, c.failed(method, errors.New("the block lacks its number, hash, parent or time"))
 	}
-	return Block{uint64(*b.Number), *b.Hash, *b.ParentHash, uint64(*b.Timestamp), uint64(b.BaseFee)}, nil
+	return Block{uint64(*b.Number), *b.Hash, *b.ParentHash, uint64(*b.Timestamp), uint64(b.BaseFee), uint64(*b.Timestamp)}, nil
 }
 
 // Busy reports whether a head is of the start epoch or later, and half of the slots from two epochs before the start

@@ -22,7 +22,7 @@ var (
 // A liar cannot be checked.
 func (c *Client) confirm(ctx context.Context, view anchor.Call, at Block, answer []byte) error {
 	confirmation := anchor.Confirmation{
-		Number: at.Number, Time: at.Time, Hash: at.Hash, Parent: at.Parent, View: view, AnswerHash: anchor.Keccak(answer),
+		Number: at.Number, Time: at.ownTime, Hash: at.Hash, Parent: at.Parent, View: view, AnswerHash: anchor.Keccak(answer),
 	}
 	binary.BigEndian.PutUint64(confirmation.Salt[:], rand.Uint64())
 	result, err := c.callAt(ctx, confirmation.Call(), at)

@@ -49,6 +49,7 @@ type Checker struct {
 	Log     *slog.Logger
 
 	epoch        duty.Epoch // of the last poll
+	startedIn    duty.Epoch // of the process's start
 	observations map[tbls.PublicKey]observation
 }
 
@@ -70,6 +71,8 @@ type observation struct {
 	from       duty.Epoch // the first of the quiet epochs in a row
 	until      duty.Epoch // the epoch after the last of them
 	opening    span       // those of the check's first epochs that we do not know as quiet yet
+	sinceStart span       // likewise, the epochs after our start in which the check had yet to begin
+	startedIn  duty.Epoch // as in Checker
 	later      duty.Epoch // the first epoch after the opening that we do not know as quiet
 	votedLater bool       // the chain has a vote of that epoch
 	warned     bool       // we have said why the check cannot pass
@@ -77,8 +80,9 @@ type observation struct {
 
 // mayBeOurOwn reports whether a vote may be our own committee's, from before we began to observe. That happens if the
 // members are back from backups that were made during the check. A real doppelganger shows again in the next epoch.
+// No vote from after our start is such a one, however late the check begins.
 func (o observation) mayBeOurOwn(liveIn duty.Epoch) bool {
-	return liveIn == o.began && liveIn >= o.check.OwnFrom
+	return liveIn == o.began && liveIn >= o.check.OwnFrom && liveIn <= o.startedIn
 }
 
 // liveIn returns the verdict on a key that has run elsewhere in an epoch.
@@ -112,8 +116,8 @@ func (o observation) checkAgainst(sightings []duty.Epoch) error {
 // Poll takes every open check as far as it can go. The caller has seen that the beacon node is in this epoch, since a
 // clock that runs ahead would take a future epoch for a quiet one. It calls in every slot, because votes can reach the
 // chain late.
-func (c *Checker) Poll(ctx context.Context, now duty.Epoch) error {
-	c.epoch = now
+func (c *Checker) Poll(ctx context.Context, startedIn, now duty.Epoch) error {
+	c.epoch, c.startedIn = now, startedIn
 	observations := map[tbls.PublicKey]observation{}
 	var inactive []tbls.PublicKey
 	for key, v := range c.ShareDB.Contents().Validators {
@@ -157,6 +161,7 @@ func (c *Checker) begin(ctx context.Context, keys []tbls.PublicKey) error {
 			seen.active, seen.began, seen.from, seen.until = true, first, first, first
 			seen.opening = openingOf(seen.check, max(min(found[key].Activation, c.epoch), seen.idleUntil))
 			seen.later = max(seen.opening.from, seen.opening.until)
+			seen.startedIn, seen.sinceStart = c.startedIn, span{max(seen.later, c.startedIn+1), first}
 		} else {
 			seen.idleUntil = c.epoch + 1
 		}

@@ -18,6 +18,7 @@ import (
 //
 // If nobody has watched the opening, a member can refuse the key later. But a later vote on the chain may also be our own
 // committee's, from before a restore. So those epochs must be quiet too, or else every other member must deny a sighting.
+// A vote from after our start is from before no restore of ours, and so is a sighting. Only f+1 verdicts overrule that.
 
 // span is the epochs from one up to, but not including, another.
 type span struct{ from, until duty.Epoch }
@@ -40,12 +41,20 @@ func openingOf(check sharedb.DoppelgangerCheck, active duty.Epoch) span {
 	return span{from, min(from+sharedb.DoppelgangerEpochs, ownFrom)}
 }
 
-func (o observation) checkOpening() error {
+// unread returns the next epochs that must be quiet, whatever the other members say.
+func (o observation) unread() span {
 	if o.opening.isEmpty() {
+		return o.sinceStart
+	}
+	return o.opening
+}
+
+func (o observation) checkOpening() error {
+	if o.unread().isEmpty() {
 		return nil
 	}
 	return fmt.Errorf("we have missed epoch %d of its check, and no beacon node tells that epoch's rewards: "+
-		"add one that keeps old states, or have its pool import it again", o.opening.from)
+		"add one that keeps old states, or have its pool import it again", o.unread().from)
 }
 
 func (c *Checker) checkLater(o observation, imported *sharedb.CertifiedShare) error {
@@ -59,13 +68,13 @@ func (c *Checker) checkLater(o observation, imported *sharedb.CertifiedShare) er
 // hasGap reports whether a check waits for an epoch that we have missed. The peers get an epoch more for their word.
 func (c *Checker) hasGap(key tbls.PublicKey, o observation) bool {
 	v, known := c.ShareDB.Contents().Validators[key]
-	return known && o.isLongQuiet() && (!o.opening.isEmpty() || o.until-o.from > sharedb.DoppelgangerEpochs && c.checkLater(o, v.Current()) != nil)
+	return known && o.isLongQuiet() && (!o.unread().isEmpty() || o.until-o.from > sharedb.DoppelgangerEpochs && c.checkLater(o, v.Current()) != nil)
 }
 
 // nextToRead returns the first epoch of which only the chain can tell us.
 func (o observation) nextToRead() (_ duty.Epoch, exists bool) {
-	if !o.opening.isEmpty() {
-		return o.opening.from, true
+	if unread := o.unread(); !unread.isEmpty() {
+		return unread.from, true
 	}
 	return o.later, o.later < o.from && !o.votedLater
 }
@@ -96,10 +105,11 @@ func (c *Checker) readOpenings(ctx context.Context) error {
 			switch seen := c.observations[key]; {
 			case !asked:
 			case reward.Source < 0 && reward.Target < 0: // without finality a vote earns zero
-				seen.opening = seen.opening.without(span{epoch, epoch + 1})
-				seen.later = max(seen.later, epoch+1)
+				quiet := span{epoch, epoch + 1}
+				seen.opening, seen.sinceStart = seen.opening.without(quiet), seen.sinceStart.without(quiet)
+				seen.later = span{from: seen.later}.without(quiet).from
 				c.observations[key] = seen
-			case seen.opening.isEmpty():
+			case seen.opening.isEmpty() && epoch <= seen.startedIn:
 				seen.votedLater = true
 				c.observations[key] = seen
 			default:

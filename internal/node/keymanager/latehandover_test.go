@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
 // importedAgainLate returns a second import whose handover has come late, and the epoch of that handover.
@@ -41,7 +42,7 @@ func TestNoVoteAfterALateHandoverSurroundsOneFromBeforeTheCheck(t *testing.T) {
 	})
 }
 
-// All members begin late, as after a record that took long to finalise. So the vote of epoch 17 may be their own.
+// Member 1 begins to poll only in epoch 17, as after a start. So the vote of epoch 17 may be their own.
 func TestNoVoteSurroundsOneThatACheckHasTakenForOurOwn(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
@@ -52,4 +53,22 @@ func TestNoVoteSurroundsOneThatACheckHasTakenForOurOwn(t *testing.T) {
 			p.Errorf("the check is %+v, and the least source %d", held.Doppelganger, held.LeastSource)
 		}
 	})
+}
+
+// The check begins only in epoch 19, as after lost finality. No block has taken the old client's earlier votes.
+func TestAMemberThatHasRunThroughAStallForgivesNoVote(t *testing.T) {
+	for name, liveIn := range map[string]duty.Epoch{"before the check": 18, "as it begins": 19} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(p *pool) {
+				m := p.op[1]
+				m.poll()
+				d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
+				m.archive, m.liveIn[liveIn] = true, true
+				p.until(19)
+				if p.listenUntil(30, 1); m.signs(d) || !must(ask(p.call(1), keyapi.Survey, d.PublicKey)).DoppelgangerDetected {
+					p.Errorf("member 1 has not refused a key that voted in epoch %d, and signs: %v", liveIn, m.signs(d))
+				}
+			})
+		})
+	}
 }

@@ -35,7 +35,7 @@ type Proofs interface {
 // Checks runs the doppelganger checks. A *doppelganger.Checker is one.
 type Checks interface {
 	// Poll is called only while the beacon node is in the epoch that it is given.
-	Poll(context.Context, duty.Epoch) error
+	Poll(ctx context.Context, startedIn, now duty.Epoch) error
 }
 
 // ChainFollower keeps one share database in step with the chain. It looks up the indices of new validators, erases
@@ -53,6 +53,7 @@ type ChainFollower struct {
 	LookedUp func(worked bool)
 
 	epoch       duty.Epoch              // of the last poll
+	startedIn   duty.Epoch              // of the earliest
 	asked       map[tbls.PublicKey]bool // the validators that were looked up in that epoch
 	askedAgain  map[tbls.PublicKey]bool // those of them whose index then turned out wrong
 	unindexed   map[tbls.PublicKey]bool // the validators that had no index at the last poll
@@ -87,6 +88,9 @@ func (f *ChainFollower) Run(ctx context.Context, changed <-chan struct{}) {
 func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 	slot, _ := f.Chain.SlotAt(f.Now())
 	if epoch := f.Chain.EpochOf(slot); f.asked == nil || epoch != f.epoch {
+		if f.asked == nil || epoch < f.startedIn {
+			f.startedIn = epoch
+		}
 		f.epoch = epoch
 		f.asked = map[tbls.PublicKey]bool{}
 		f.askedAgain = map[tbls.PublicKey]bool{}
@@ -136,7 +140,7 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 	// The erasure comes last: other operators can make it take seconds, and so outlast timed.
 	err = errors.Join(f.lookUp(timed, unknown), f.seekStakes(timed, unstaked))
 	if checking && f.Checks != nil {
-		err = errors.Join(err, f.Checks.Poll(timed, f.epoch))
+		err = errors.Join(err, f.Checks.Poll(timed, f.startedIn, f.epoch))
 	}
 	// But nobody answers for an epoch that has ended, and to wait in vain would cost us the next epoch's first poll.
 	inEpoch, stop := context.WithTimeout(ctx, f.Chain.Start(f.Chain.FirstSlot(f.epoch+1)).Sub(f.Now()))
