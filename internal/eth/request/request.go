@@ -18,6 +18,12 @@ var (
 	Registrations  = address("0x8b60B223EedAaffD3d87794C0233a8cB540a8483")
 )
 
+// The limits of a Safe's batch of requests. That is one transaction, which may have 2^24 gas and 128 KiB.
+const (
+	MostBatchCalls = 100
+	MostBatchBytes = 64 << 10
+)
+
 func address(text string) (a duty.Address) {
 	if err := a.UnmarshalText([]byte(text)); err != nil {
 		panic(err) // the texts are constants

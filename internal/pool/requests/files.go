@@ -22,6 +22,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/eth/request"
 )
 
 const (
@@ -33,11 +34,6 @@ const (
 	Withdrawals = "withdraw"
 
 	draftSuffix = ".new" // of a set's folder, until it is whole
-
-	// A Safe's batch is one transaction, which may have 2^24 gas and 128 KiB. A call takes up to 130,000 gas, and a key's
-	// registration twice that.
-	batchCalls = 100
-	batchBytes = 64 << 10
 )
 
 // Transaction is a request as eth_sendTransaction takes it, with what it does.
@@ -159,7 +155,7 @@ func split(all []Request) (batches [][]Request, addresses int) {
 	open := map[duty.Address]filling{}
 	for _, r := range all {
 		f, begun := open[r.From]
-		if !begun || len(batches[f.batch]) == batchCalls || f.bytes+len(r.Data) > batchBytes {
+		if !begun || len(batches[f.batch]) == request.MostBatchCalls || f.bytes+len(r.Data) > request.MostBatchBytes {
 			f, batches = filling{batch: len(batches)}, append(batches, nil)
 		}
 		batches[f.batch], open[r.From] = append(batches[f.batch], r), filling{f.batch, f.bytes + len(r.Data)}

@@ -142,7 +142,7 @@ func TestFilesHoldEachRequestOnceAndInOrder(t *testing.T) {
 			Transactions []struct{ Data string }
 		}
 		text := must(os.ReadFile(path))
-		if must(0, json.Unmarshal(text, &batch)); len(batch.Transactions) > batchCalls || len(text) > 3*batchBytes {
+		if must(0, json.Unmarshal(text, &batch)); len(batch.Transactions) > request.MostBatchCalls || len(text) > 3*request.MostBatchBytes {
 			t.Errorf("%s has %d calls in %d bytes", path, len(batch.Transactions), len(text))
 		}
 		for _, transaction := range batch.Transactions {
