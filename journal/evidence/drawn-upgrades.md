@@ -2,8 +2,8 @@
 
 **2027-01-09 · commit a9f57f14 · holds, but for one open case**
 
-**Result:** Of 7,175 new seeds, 1 failed, and showed [S1303](../bugs/S1303.md). In the others no halted key voted, and no two committees voted for one key outside [S515](../bugs/S515.md), which showed in 154.
-The seeds ran on several commits, 1,850 of them with that fix. From seed 20001 on the draws may change the witnesses, and 2,621 did.
+**Result:** Of 10,090 new seeds, 1 failed, and showed [S1303](../bugs/S1303.md). In the others no halted key voted, and no two committees voted for one key outside [S515](../bugs/S515.md), which showed in 220.
+The seeds ran on several commits, 4,765 of them with that fix. From seed 20001 on the draws may change the witnesses, and 4,059 did.
 
 `make upgrade-histories` runs eight whole operators from v0.2.0's folders, in virtual time. It draws a move, a change of witnesses or a takeover that they miss, outages of machines and of each kind of node, restores, forks, takeovers, true vouches and the migration.
 Each operator has a beacon node of its own, which notes the votes that it publishes. A seed takes about three CPU-seconds.
@@ -18,7 +18,7 @@ Each operator has a beacon node of its own, which notes the votes that it publis
 | c2a88c39 | 10001 to 11970 | 0 | 38 | not excused | not excused |
 | 386dfc08, before its rebase | 20001 to 21375, 40001 to 40125 | 0 | 31 | not excused | not excused |
 | 51d54700 | 21376 to 22945, 40126 to 40410 | 1 | 41 | not excused | not excused |
-| a9f57f14 | 22946 to 24525, 40411 to 40680 | 0 | 44 | not excused | not excused |
+| a9f57f14 | 22946 to 27050, 40411 to 41070 | 0 | 110 | not excused | not excused |
 
 ## The failures
 
@@ -29,9 +29,28 @@ Each operator has a beacon node of its own, which notes the votes that it publis
 | 1645 | Members never read the opening, although everything ran | [S546](../bugs/S546.md) is fixed |
 | 21897 | The holders of a lost move stopped at the opening, got true vouches, and voted beside the former members | [S1303](../bugs/S1303.md) is fixed, and the seed is a test |
 
+## With one rule taken out
+
+Each rule of 51d54700 was switched off alone, for up to 60 seeds whose histories have the events that it concerns.
+
+| Without | Found by | What showed |
+|---|---|---|
+| Any halt | the 1st, seed 20002 | A halted key signs |
+| The end of a share that the opening leaves out | the 1st, seed 20013 | Two committees |
+| The lapse of a pass, and the lease | the 7th, seed 20040 | A halted key signs |
+| Views pass only a key in use | the 9th, seed 20013 | Two committees |
+| No vouch without the lane | the 13th, seed 20496 | A halted key signs |
+| An opening that cannot be folded ends a lease | the 17th, seed 20305 | Two committees |
+| The lease alone | none of 60, but the earlier seeds 1100 and 1471 | Both |
+| A halt goes into the vault | none | |
+| An opening waits for the leases | none | |
+| A doubt of `pool migrate` halts its key | none | |
+| A witness's word needs a reading, tried on c2a88c39 | none | |
+
+So only tests of their own guard the last four. We do not know whether more seeds would reach them.
+
 ## Left out
 
 - v0.2.0 itself does not run. What it does is written to the disks.
 - Changes of guardian, by which [S1300](../bugs/S1300.md) shows, and keys that are still queued.
 - Stops, second imports, partitions between operators, and a restore of the pool's folder.
-- No run took out the rules of `pool migrate`.
