@@ -9,6 +9,10 @@
 **Tried.** Without that rule the marked test passes, and `TestAnUpgradedSpareCarriesItsOperatorIntoHeze` loses every duty after a true fork. A first node that was not upgraded gives the same answers as one on an empty chain.
 We keep the rule: a forgotten upgrade is common and lasts, while this takes a lying node and ends with the next block.
 
+Tried too: the first node counts as left behind only after an epoch with no block. The marked test still lands 8 of 22, and each forgotten upgrade would cost an epoch.
+
+**Lead.** A lying node cannot forge the proposer's signature on its head under the new fork, and the first node has that proposer's key. The simulated chain signs no header, so this was not built.
+
 **Not built.** The peers' word would not decide it. If over f members have such a fallback, their words confirm each other. If only first nodes count, a committee whose first nodes are all old never crosses.
 
 **Test.** `TestASparesFalseDateAndFalseHeadCostNothingInEmptySlots`, which is expected to fail.

@@ -11,7 +11,11 @@ And a liar's stream seemed to have room, so `timeForCopies` knew no limit, and t
 **Mended.** The speed is measured only from when f members hold the bulk. Once f + 1 streams are full, the windows alone are not believed.
 Of 16 draws each with 21 blobs, 7 members lost 3 at 20 Mbit/s and 1 at 50, and now lose none. `BenchmarkLargeBlocks` loses as many beside other liars as before.
 
-**Open.** 4 members at 10 Mbit/s lose 1 of 16, as before this change. The liar seems to hold each bulk, so nobody declares a shortfall, and it leads at the last call: what [M4](M4.md) leaves.
+**Mended later.** The draw that 4 members lost at 10 Mbit/s had another cause than we thought. The near liar completed the quorum of round changes, and the wait for the proposal went by the quorum's round trip.
+So the far, honest second leader was deposed just before its proposal came. That wait now goes by the round trip to the leader, up to twice the quorum's (`tripTo`), and still ends with the turn. A mute leader that claims to be far is waited for as much longer.
+Of 48 draws at 10 Mbit/s, none is lost, where 1 was. `BenchmarkLargeBlocks` loses the same 13 of 360 draws before and after.
+
+**Open.** 4 members at 20 Mbit/s lose 1 of 32, as before this change. The members count the liar among their 2f holders, and so heed no go-ahead of the honest second leader. The liar then leads, and the fourth leader is too late.
 A receipt that proved the piece was read would close that, and cost a hash of every piece. It cannot help while v0.3.0's receipts count, since a liar would send those. Liars that pace their false receipts can also still raise the speed; that was not run.
 
 **Tried.** Beside f + 1 full streams, up to f streams with room count for nothing in a shortfall. The marked test then passes, but 4 members at 20 Mbit/s lose 3 of 16 draws, where they lose none today. So it was left out.

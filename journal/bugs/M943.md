@@ -14,6 +14,8 @@
 In both, two first nodes are in sync at an old head, and the fallbacks and the two other members follow a chain that descends from it. So no rule that reads those answers passes both.
 A vote that helps to justify a bad chain can cost much of the stake, and this bug costs rewards until a person acts on its warning.
 
+Tried too: the fallback overrules only once the first node's head is over an epoch old. The marked test passes. But a node that rejects a bad chain can go as long without a block, and the test of the bad chain fails again.
+
 **Cost.** Two requests in each slot while the nodes differ.
 
 **Test.** `TestOnlyAFallbackWithTheSameSoftwareOverrulesAStuckFirstNode`. Expected to fail: `TestAHealthyFallbackMakesUpForAStuckFirstNode`.

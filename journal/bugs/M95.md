@@ -20,4 +20,8 @@ Tried too: a member with a small block shares out the turns by the size of the p
 **Since [warm links](../decisions/large-blocks.md)** both stories above land their blocks, because the copies come in time. The cause stands.
 Of 58 runs with dead members and hops of 140 or 200 ms, 8 lose the block, where 10 did. All 8 have 7 members, and were among the 10.
 
-**Tests.** `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`). `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` passes since far links are warmed sooner. Marked as expected to fail: `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms`.
+**Mended: leaders that die in the slot.** Such a leader has signed the reveal, so each got the whole wait for a proposal. One that has not even asked for the round before, after a round trip's time, is now passed over at once (`hasDroppedOut`).
+Of 144 runs, with 4 and 7 members, hops of 140 and 200 ms, and each number of bidders up to 2f in each turn, 8 lose the block, where 12 did. Beside dead members it is 1 of 72, where it was 3, and that one has hops of 200 ms.
+The one loss at 140 ms has a further cause. Two liars' false bids and one true one outbid each self-built block, so six leaders fail before the bidder's turn.
+
+**Tests.** `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`). `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` passes since far links are warmed sooner. `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms` passes too. Marked as expected to fail: `TestMixedBlocksBesideTwoLiarsLandOnFarLinks`.

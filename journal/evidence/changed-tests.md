@@ -1701,3 +1701,8 @@ The same reader went through what had been weakened, or not read again, from `94
 | Test | Change | Second reader |
 |---|---|---|
 | `wallet-repeat-pays-twice-adapted.py` | The original counts the empty transfer that cancels as a second payment. The copy allows that one, and wants exactly one record | none yet |
+## The wait for a block's leader
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestBlindReceiptsHideNoShortfall`, `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms` | Both pass. Their marks have gone to two new tests, of draws that still lose their blocks | none yet |

@@ -29,6 +29,7 @@
 - Beside f + 1 members on v0.2.0, blobs that come in their last 750 ms get no vote: [M151](../bugs/M151.md).
 - To abandon a ceremony in its last step takes the guardian and a refresh: [P940](../bugs/P940.md).
 - A delegated `pool create` waits five minutes before it exchanges a silent member: [P911](../bugs/P911.md).
+- A far leader that proposes no block is waited for up to a quorum's round trip longer: [M200](../bugs/M200.md).
 - A start after a hung worker counts as a reboot.
 - An operator that moves beside a faulty member loses 90 s of attestations: [S578](../bugs/S578.md).
 - A member whose certificate of a second import is later than the others' may refuse the key: [S1346](../bugs/S1346.md).

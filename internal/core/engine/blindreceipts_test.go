@@ -63,9 +63,15 @@ func TestBlindReceiptsDeposeNoHonestLeaderAtTheLastCall(t *testing.T) {
 	slowlyBuilt(t, 7, twentyOneBlobs).expectBlockBesideBlindReceipts(0, 20)
 }
 
-// The liar seems to hold every block body, so nobody declares a shortfall. Two turns run out, and it leads at the last call.
+// The liar seems to hold every block body, so nobody declares a shortfall. It is near, and the second leader is far.
 func TestBlindReceiptsHideNoShortfall(t *testing.T) {
 	p := slowlyBuilt(t, 4, twentyOneBlobs)
-	known.Bug(t, "M200", `no block landed`)
 	p.expectBlockBesideBlindReceipts(14, 10)
+}
+
+// The members count the liar as a holder, so they heed no go-ahead of the second leader. The fourth leader's block is too late.
+func TestBlindReceiptsBringNoLiarToTheLastCall(t *testing.T) {
+	p := slowlyBuilt(t, 4, twentyOneBlobs)
+	known.Bug(t, "M200", `no block landed`)
+	p.expectBlockBesideBlindReceipts(28, 20)
 }

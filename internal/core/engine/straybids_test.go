@@ -42,8 +42,13 @@ func TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks(t *testing.T) {
 
 // The first leader has a bid, the next two are dead, and the others have large blocks of their own.
 func TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms(t *testing.T) {
-	known.Bug(t, "M95", "the block was lost")
 	takeStrayBids(t, 7, 1, 0, 200*time.Millisecond, false)
+}
+
+// The first two leaders report rich bids and fall silent. The next four have large blocks of their own, and the last has a bid.
+func TestMixedBlocksBesideTwoLiarsLandOnFarLinks(t *testing.T) {
+	known.Bug(t, "M95", "the block was lost")
+	takeStrayBids(t, 7, 1, 6, farHop, true)
 }
 
 // takeStrayBids has the members lead in this order, from some turn on: the bidders, the faulty, and the others.
