@@ -21,6 +21,7 @@ The pool's status and alerts name a lock-out as `locked_out`. The rest of this e
 - *Fenced without finality.* Run 2 has one liar, one restore, and links and nodes that misbehave, all of which the promise of safety allows. It needs an absence long enough for a risen source to be signed. Under our rules, any absence over an edge and the validator's slot is.
 - *Away across an epoch's edge.* Run 2 needs a process that started after run 1's disks were last written, and before the epoch. So the argument covers every absence but one that begins in an epoch's last second, after which no start owns the next epoch.
 - Both assume that nothing shows a disk to be current. A stamp off the disk ends them.
+- To adopt a plan on the 2f confirmations that a dead member leaves was tried in `model/keeper`, as `adoptsOn2f`: it has a double vote within 46,324 states.
 
 **Fix.** Only of what was said. The status asked the absent members to come back, although one that has been down since an earlier epoch comes back fenced. It and the runbook now say so, and that only finality or a vouch helps then.
 

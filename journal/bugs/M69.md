@@ -12,6 +12,7 @@ Breaks P4 of [the promises](../evidence/promises.md) if f others are faulty too.
 - *In neither.* A restart then finds no plan, and without finality the member is fenced until a person vouches ([M14](M14.md)). That trades one epoch beside a wrong node for a lock-out beside a right one.
   It was tried for M11: `cut-off-then-restart.yaml` fell from 387 to 235 of 387 duties.
 - *In both, and replace the plan.* Say that source 3 is replaced by 4, and (4, 5) is signed. A disk from before the replacement shows a plan with source 3 for epoch 5, which is what lets its member sign (3, 6). That vote surrounds the first.
+  We tried that rule in `model/keeper`, as `raisesSource`: it has a surrounding vote within 21,792 states.
 
 **Tests.** Marked as expected to fail: `TestANodeThatKeepsUpButNamesTheOldSourceCostsNoEpoch` (`internal/core/recovery`). `TestAMemberThatHearsNobodyPlansAsFinalityStops` passes, and begins with the same steps.
 

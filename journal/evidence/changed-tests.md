@@ -1645,6 +1645,7 @@ The same reader went through what had been weakened, or not read again, from `94
 | Mutants `old-state-is-believed`, `unchecked-state-is-believed` | The same bugs in the new code, against the same tests | none yet |
 | `TestPagesOfTwoForksNeverMakeAThirdState` | It failed with [L964](../bugs/L964.md)'s spares: a left page now differs between the forks, so a mixture opens with the right data and secrets, but asks for a rewrite. The test now demands that of each mixture, and compares the rest as before | none yet |
 | `TestACopyThatEndsBeforeASaveIsRestored` | It demands one more share | none yet |
+| Mutant `a-start-clears` | The same bug. Whole operators in virtual time now catch it, in all three cases of a test, in the place of 1 simulated seed in 2,800 | none yet |
 | `TestAfterAnAbsenceAProofWaitsFor2fMembers`; mutants `import-again-checks-too-soon`, `import-check-counts-the-last-vote` | Only a new argument, and the same text spaced anew | none yet |
 
 ## With the fix of W1500

@@ -50,6 +50,7 @@ func (r *rules) steps(s *state, i int, c int8, emit func(*member, move)) {
 	}
 	r.writes(&m, e, try)
 	r.movePlan(&m, c, try)
+	r.raiseSource(&m, e, try)
 	r.vouch(&m, e, try)
 	if mayBack && followed.slot() == c%r.slots && c > m.quiet && m.stored < e {
 		try("signs", followed, func(n *member) {
@@ -161,7 +162,7 @@ func (r *rules) back(m *member, e int8, p plan) {
 // adoptions take confirmations of any age.
 func (r *rules) adoptions(s *state, i int, e int8, try attempt) {
 	for p := range r.plans {
-		if r.others(s, i, func(o *member) bool { return p.in(o.in[e%2].confirmed) }) <= r.f {
+		if r.others(s, i, func(o *member) bool { return p.in(o.in[e%2].confirmed) }) < r.honestQuorum() {
 			continue
 		}
 		try("adopts", p, func(n *member) {

@@ -24,6 +24,9 @@ const (
 	movesAtOnce    flaw = "a plan moves while a slower member can be in its slot"
 	movesConfirmed flaw = "a plan moves after it was confirmed"
 	movesFound     flaw = "a plan moves that was found on the disk"
+
+	raisesSource   flaw = "an unused plan takes a higher source"
+	adoptsOn2f     flaw = "2f confirmations are enough"
 	confirmerFalls flaw = "a member that has only confirmed goes back on 2f reports"
 
 	goalMove  flaw = "all sign under a plan that they have moved"
