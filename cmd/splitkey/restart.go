@@ -37,7 +37,8 @@ The worker finishes its slot's duties, and near an epoch's edge waits for the ne
 starts the file that is now at the path of "splitkey run", with the same flags and password. The keeper proves that
 the disk has every plan, so the operator signs again from the slot after the new worker's start.
 If config.yaml, the vault or a pool's definition is bad, the keeper does not answer,
-or the new program cannot run under it, nothing changes.`,
+or the new program cannot run under it, nothing changes.
+For an upgrade, run this command from the new program: it tries the folder and the settings by its own rules first.`,
 		Example: "  sudo install splitkey /usr/local/bin/ && splitkey restart",
 		Args:    cobra.NoArgs,
 	}
@@ -55,6 +56,11 @@ or the new program cannot run under it, nothing changes.`,
 		if !before.Stamps.Keeper {
 			return errors.New("the running operator has no keeper, so nothing was changed: stop it, and start it again")
 		}
+		if err := o.checkUpgrade(cmd, client, before); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+		ctx, cancel = context.WithTimeout(cmd.Context(), answerTimeout)
+		defer cancel()
 		// A worker with nothing to wait for may end before its answer has left.
 		if err := client.Restart(ctx); err != nil && !errors.Is(err, monitor.ErrNotRunning) {
 			return err

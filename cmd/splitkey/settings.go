@@ -45,13 +45,15 @@ func settingFlags(cmd *cobra.Command) {
 }
 
 // overrides returns the settings that the command's flags or the environment give.
-func overrides(cmd *cobra.Command) (given []operator.Override) {
+func overrides(cmd *cobra.Command) []operator.Override { return overridesIn(cmd, typed.Getenv) }
+
+func overridesIn(cmd *cobra.Command, getenv func(name string) string) (given []operator.Override) {
 	for _, s := range operator.Settings {
 		if flag := cmd.Flags().Lookup(flagName(s.Key)); flag != nil && flag.Changed {
 			if typed, ours := cli.ValueOf(flag).(*flagValues); ours {
 				given = append(given, operator.Override{Setting: s, Source: "--" + flag.Name, Values: typed.values})
 			}
-		} else if values := fromEnvironment(s.Key, s.Form); values != nil {
+		} else if values := fromEnvironment(getenv(variableName(s.Key)), s.Form); values != nil {
 			given = append(given, operator.Override{Setting: s, Source: variableName(s.Key), Values: values})
 		}
 	}
@@ -59,8 +61,8 @@ func overrides(cmd *cobra.Command) (given []operator.Override) {
 }
 
 // fromEnvironment returns nil if a setting's variable is unset or empty.
-func fromEnvironment(key string, form operator.Form) []string {
-	switch text := typed.Getenv(variableName(key)); {
+func fromEnvironment(text string, form operator.Form) []string {
+	switch {
 	case strings.TrimSpace(text) == "":
 		return nil
 	case form == operator.Pairs: // other lists are split as those of the flags and the file are

@@ -6,7 +6,7 @@
 
 **Cause.** Only the running worker read the file, by its own release's rules.
 
-**Fix.** `splitkey restart` parses the file before it asks. It leaves the values to the worker, since it does not know that worker's flags.
+**Fix.** `splitkey restart` parses the file before it asks. [M1541](M1541.md) has the rest.
 
 **Cost.** None.
 

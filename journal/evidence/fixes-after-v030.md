@@ -30,6 +30,8 @@
 - To abandon a ceremony in its last step takes the guardian and a refresh: [P940](../bugs/P940.md).
 - A delegated `pool create` waits five minutes before it exchanges a silent member: [P911](../bugs/P911.md).
 - A far leader that proposes no block is waited for up to a quorum's round trip longer: [M200](../bugs/M200.md).
+- An upgrade's restart opens the vault and asks the nodes first: [M1541](../bugs/M1541.md).
+- A pool's log is full up to one record sooner: [P1540](../bugs/P1540.md).
 - A start after a hung worker counts as a reboot.
 - An operator that moves beside a faulty member loses 90 s of attestations: [S578](../bugs/S578.md).
 - A member whose certificate of a second import is later than the others' may refuse the key: [S1346](../bugs/S1346.md).

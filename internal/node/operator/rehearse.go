@@ -17,10 +17,19 @@ type Rehearsal struct {
 // Rehearse opens an operator's folder with the steps of Run, and returns the error that a start would end with.
 // It changes nothing, takes no lock and opens no port, so the operator may be running.
 func Rehearse(dir string, config Config, unlock Unlock) (Rehearsal, error) {
-	o := &operator{dir: dir, config: config, seams: Seams{FS: disk.ReadOnly}, log: config.OpenLog(io.Discard)}
+	o := newUnderstudy(dir, config)
 	defer o.log.Close()
-	o.seams.fillDefaults()
+	return o.rehearse(unlock)
+}
 
+// newUnderstudy returns an operator that writes nothing. Close its log.
+func newUnderstudy(dir string, config Config) *operator {
+	o := &operator{dir: dir, config: config, seams: Seams{FS: disk.ReadOnly}, log: config.OpenLog(io.Discard)}
+	o.seams.fillDefaults()
+	return o
+}
+
+func (o *operator) rehearse(unlock Unlock) (Rehearsal, error) {
 	password, err := o.prepare(unlock)
 	if err != nil {
 		return Rehearsal{}, err

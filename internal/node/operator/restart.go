@@ -64,21 +64,29 @@ func (o *operator) checkRestart(ctx context.Context) error {
 
 // checkFiles fails if the vault, the slashing store or a pool's definition has since become one that a start refuses.
 func (o *operator) checkFiles() error {
-	keys := filepath.Join(o.dir, sharedb.File)
+	if err := checkFolder(o.dir); err != nil {
+		return err
+	}
+	return o.shareDB.CheckFile()
+}
+
+// checkFolder is the part of checkFiles that needs no open vault.
+func checkFolder(dir string) error {
+	keys := filepath.Join(dir, sharedb.File)
 	if _, err := os.Stat(keys); err != nil {
 		return err
 	}
 	if disk.Exposed(keys) {
 		return fmt.Errorf("%s: %w", keys, vault.ErrExposed)
 	}
-	_, noData := disk.ReadOnly(filepath.Join(o.dir, DataDir))
-	if err := cmp.Or(noData, disk.CheckReplaceable(keys), disk.CheckReplaceable(filepath.Join(o.dir, DataDir, slashing.File))); err != nil {
+	_, noData := disk.ReadOnly(filepath.Join(dir, DataDir))
+	if err := cmp.Or(noData, disk.CheckReplaceable(keys), disk.CheckReplaceable(filepath.Join(dir, DataDir, slashing.File))); err != nil {
 		return err
 	}
-	if damage := DamagedPoolFiles(o.dir); len(damage) > 0 {
+	if damage := DamagedPoolFiles(dir); len(damage) > 0 {
 		return fmt.Errorf("the next worker would not serve each pool: %s", damage[0])
 	}
-	return o.shareDB.CheckFile()
+	return nil
 }
 
 func (o *operator) checkDeadlines(next Config) error {

@@ -14,11 +14,23 @@ import (
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 )
 
 // trialTimeout is how long the nodes of a new list may take to show that they can serve.
 const trialTimeout = 5 * time.Second
+
+// nodeTrial holds new nodes against what the running worker has.
+type nodeTrial struct {
+	*operator
+	chain   *duty.Chain // nil if it knows none yet
+	beacons []beacon.Health
+}
+
+func (t nodeTrial) oneServes() bool {
+	return slices.ContainsFunc(t.beacons, func(h beacon.Health) bool { return h.Problem == "" && !t.isStuck(h) })
+}
 
 // tryChangedNodes refuses new lists of nodes that are worse than those in force.
 func (o *operator) tryChangedNodes(ctx context.Context, next, inForce Config) (beaconsChanged bool, notes []string, _ error) {
@@ -26,42 +38,45 @@ func (o *operator) tryChangedNodes(ctx context.Context, next, inForce Config) (b
 	if err != nil {
 		return false, nil, err
 	}
+	trial := nodeTrial{o, o.Chain(), o.node.Health()}
 	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
 	defer cancel()
 	var beacons sync.WaitGroup
 	if !sameBeacons {
-		beacons.Go(func() { notes, err = o.tryNodes(ctx, next, inForce) })
+		beacons.Go(func() { notes, err = trial.tryNodes(ctx, next, inForce.Beacon) })
 	}
-	executionErr := o.tryExecutionNodes(ctx, next, inForce)
+	executionErr := trial.tryExecutionNodes(ctx, next, inForce)
 	beacons.Wait()
 	return !sameBeacons, notes, cmp.Or(err, executionErr)
 }
 
 // tryExecutionNodes refuses a new list in which no node has a recent head, while one of the present list has.
-func (o *operator) tryExecutionNodes(ctx context.Context, next, inForce Config) error {
+func (t nodeTrial) tryExecutionNodes(ctx context.Context, next, inForce Config) error {
 	if slices.Equal(next.ExecutionURLs(), inForce.ExecutionURLs()) {
 		return nil
 	}
 	configs, errs := []Config{inForce, next}, make([]error, 2)
-	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = o.findExecutionHead(ctx, configs[i]) })
+	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = t.findExecutionHead(ctx, configs[i]) })
 	if errs[0] == nil && errs[1] != nil {
-		return fmt.Errorf("no execution node of the new list can serve, so keep the present one in execution: %w", errs[1])
+		return fmt.Errorf("%w: %w", errLosesExecution, errs[1])
 	}
 	return nil
 }
 
+var errLosesExecution = errors.New("no execution node of the new list can serve, so keep the present one in execution")
+
 // findExecutionHead fails unless one execution node has a head of this epoch or the last.
-func (o *operator) findExecutionHead(ctx context.Context, c Config) error {
-	nodes, err := o.executionNodes(c)
+func (t nodeTrial) findExecutionHead(ctx context.Context, c Config) error {
+	nodes, err := t.executionNodes(c)
 	if err != nil {
 		return err
 	}
-	errs, chain, clock := make([]error, len(nodes)), o.Chain(), anchor.NewClock(o.pinned.confirmed())
+	errs, clock := make([]error, len(nodes)), anchor.NewClock(t.pinned.confirmed())
 	fanout.Over(len(errs), len(errs), func(i int) {
 		defer nodes[i].Close()
 		var head execution.Block
 		head, errs[i] = nodes[i].Head(ctx)
-		if errs[i] == nil && chain != nil && chain.Start(chain.FirstSlot(clock.Epoch(head.Time)+2)).Before(o.Now()) {
+		if errs[i] == nil && !t.isRecent(clock.Epoch(head.Time)) {
 			errs[i] = fmt.Errorf("execution node %s has had no block since epoch %d", nodes[i].Name(), clock.Epoch(head.Time))
 		}
 	})
@@ -71,21 +86,24 @@ func (o *operator) findExecutionHead(ctx context.Context, c Config) error {
 	return errors.Join(errs...)
 }
 
+func (t nodeTrial) isRecent(epoch duty.Epoch) bool {
+	return t.chain == nil || !t.chain.Start(t.chain.FirstSlot(epoch+2)).Before(t.Now())
+}
+
 // tryNodes refuses a list of beacon nodes that would stop the signing. It returns a note on each node that fails.
-func (o *operator) tryNodes(ctx context.Context, next, inForce Config) (notes []string, _ error) {
+func (t nodeTrial) tryNodes(ctx context.Context, next Config, inForce []string) (notes []string, _ error) {
 	errs := make([]error, len(next.Beacon))
-	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = o.tryNode(ctx, next.Beacon[i]) })
+	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = t.tryNode(ctx, next.Beacon[i]) })
 	for i, err := range errs {
 		harmful := errors.Is(err, beacon.ErrWrongNetwork) || errors.Is(err, errNodeClock)
-		if harmful && !slices.Contains(inForce.Beacon, next.Beacon[i]) {
+		if harmful && !slices.Contains(inForce, next.Beacon[i]) {
 			return nil, err
 		}
 		if err != nil {
 			notes = append(notes, fmt.Sprintf("a listed node cannot serve now, and we keep trying it: %v", err))
 		}
 	}
-	oneServesNow := slices.ContainsFunc(o.node.Health(), func(h beacon.Health) bool { return h.Problem == "" && !o.isStuck(h) })
-	if oneServesNow && !slices.Contains(errs, nil) {
+	if t.oneServes() && !slices.Contains(errs, nil) {
 		const advice = "keep the present node listed until a new one is in sync"
 		return nil, fmt.Errorf("no node of the new list can serve, so %s: %w", advice, errors.Join(errs...))
 	}
@@ -95,50 +113,50 @@ func (o *operator) tryNodes(ctx context.Context, next, inForce Config) (notes []
 var errNodeClock = errors.New("such a node stops the signing; check the time service on both machines")
 
 // tryNode returns why a node cannot serve now. It uses a client of its own, so that the trial leaves no trace.
-func (o *operator) tryNode(ctx context.Context, address string) error {
-	node, err := o.newBeaconClient(address)
+func (t nodeTrial) tryNode(ctx context.Context, address string) error {
+	node, err := t.newBeaconClient(address)
 	if err != nil {
 		return err
 	}
-	spec := o.pinned.spec.Load()
+	spec := t.pinned.spec.Load()
 	if spec == nil {
 		return nil // there is nothing yet to hold the node against
 	}
-	node.Require(o.record.Network, *spec)
+	node.Require(t.record.Network, *spec)
 	if _, err := node.Chain(ctx); err != nil {
 		return err
 	}
-	asked := o.Now()
+	asked := t.Now()
 	readings, err := node.ReadClocks(ctx) // a node that is not in sync still tells the time
-	answered := o.Now()
+	answered := t.Now()
 	for _, r := range readings {
-		if r.Contradicts(asked, answered, 2*o.config.MaxClockSkew) {
+		if r.Contradicts(asked, answered, 2*t.config.MaxClockSkew) {
 			return fmt.Errorf("beacon node %s shows %s, and our clock %s: %w", node.Health()[0].Address,
 				r.Date.UTC().Format(time.DateTime), answered.UTC().Format(time.DateTime), errNodeClock)
 		}
-		if offset, vetoes := o.findVeto(ctx, node, r, asked, answered); vetoes {
+		if offset, vetoes := t.findVeto(ctx, node, r, asked, answered); vetoes {
 			return fmt.Errorf("the clock of beacon node %s is off by %v or more: %w", node.Health()[0].Address,
 				offset.Abs().Round(10*time.Millisecond), errNodeClock)
 		}
 	}
-	if health := node.Health()[0]; err == nil && o.isStuck(health) {
+	if health := node.Health()[0]; err == nil && t.isStuck(health) {
 		return fmt.Errorf("beacon node %s has had no block since slot %d", health.Address, health.Head)
 	}
 	return err
 }
 
-func (o *operator) isStuck(node beacon.Health) bool {
-	chain := o.Chain()
+func (t nodeTrial) isStuck(node beacon.Health) bool {
+	chain := t.chain
 	if chain == nil {
 		return false
 	}
-	present, _ := chain.SlotAt(o.Now())
+	present, _ := chain.SlotAt(t.Now())
 	return node.Stuck(chain, present)
 }
 
 // findVeto reports whether the clock of a client's only node would have a veto, given a first reading.
 // A Date header is cut to the second. So a node that has shown another second than ours is read for a second more.
-func (o *operator) findVeto(ctx context.Context, node *beacon.Client, r beacon.ClockReading, asked, answered time.Time,
+func (t nodeTrial) findVeto(ctx context.Context, node *beacon.Client, r beacon.ClockReading, asked, answered time.Time,
 ) (offset time.Duration, vetoes bool) {
 	const pause = 20 * time.Millisecond
 	if r.LeastOffset(asked, answered) == 0 {
@@ -153,9 +171,9 @@ func (o *operator) findVeto(ctx context.Context, node *beacon.Client, r beacon.C
 		if time.Now().After(until) || !wait.Sleep(ctx, pause) {
 			return 0, false
 		}
-		before := o.Now()
+		before := t.Now()
 		if readings, _ := node.ReadClocks(ctx); len(readings) > 0 && readings[0].Answered != r.Answered {
-			r, asked, answered = readings[0], before, o.Now()
+			r, asked, answered = readings[0], before, t.Now()
 		}
 	}
 }

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/node/keeper"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+const workerWasAsked = "the old worker was asked to stop"
+
+var workersPID = filepath.Join("a", operator.RunDir, keeper.PIDFile)
+
+// answerAsOldWorker gives the folder "a" the status port of a healthy worker that checks nothing.
+func (s *shell) answerAsOldWorker() {
+	const recent = 1 << 20 // past the slot at which the chain begins
+	status := monitor.Status{Beacons: []beacon.Health{{Head: recent}}, Logs: []logkeeper.Health{{HeadEpoch: new(duty.Epoch(recent))}}}
+	status.Stamps.Keeper, status.Profile.Release = true, "an earlier one"
+	port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			http.Error(w, workerWasAsked, http.StatusConflict)
+		} else {
+			_ = json.NewEncoder(w).Encode(status)
+		}
+	}))
+	lock := testpool.Must(operator.Lock("a"))
+	s.Cleanup(func() { port.Close(); s.must(lock.Close()) })
+	s.write(filepath.Join("a", operator.StatusFile), fmt.Sprintf(`{"url": %q}`, port.URL))
+}
+
+// poseAsOldWorker starts a process with a worker's command line, environment and port.
+func (s *shell) poseAsOldWorker(flags, variables string, port *os.File) {
+	s.write("run", "echo; read end\n")
+	worker := exec.CommandContext(s.Context(), "sh", strings.Fields("run "+flags)...)
+	worker.Env, worker.ExtraFiles = strings.Fields("_SPLITKEY_KEEPER=1 "+variables), []*os.File{port}
+	testpool.Must(worker.StdinPipe())
+	output := testpool.Must(worker.StdoutPipe())
+	s.must(worker.Start())
+	s.Cleanup(func() { _ = worker.Wait() })
+	testpool.Must(bufio.NewReader(output).ReadByte())
+	s.write(workersPID, fmt.Sprintln(worker.Process.Pid))
+}
+
+func TestAnUpgradeIsCheckedByTheNewProgramsRules(t *testing.T) {
+	s := newShellWithSlots(t, 12*time.Second)
+	s.newOperator("a")
+	t.Setenv(cli.PasswordVariable, "")
+	s.answerAsOldWorker()
+	listener := testpool.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	held := testpool.Must(listener.File())
+	noNode := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(func() { noNode.Close(); s.must(held.Close()); s.must(listener.Close()) })
+	listen, node := fmt.Sprintln("listen:", listener.Addr()), fmt.Sprintln("beacon:", s.beacon)
+	sound, taken := listen+node, noNode.Listener.Addr().String()
+
+	for _, c := range []struct{ config, flags, variables, want string }{
+		{config: sound, want: workerWasAsked},
+		{config: sound, want: "has not tried to open the vault"},
+		{config: sound, flags: "--password-file password", want: workerWasAsked},
+		{config: sound, flags: "--password-file /dev/fd/63", want: workerWasAsked},
+		{config: listen + "deadline: 40s", flags: "--beacon " + s.beacon, variables: "SPLITKEY_DEADLINE=8s", want: workerWasAsked},
+		{config: listen, want: "set beacon"},
+		{config: sound + "deadline: 40s", want: "slots last only 12s"},
+		{config: sound, flags: "--attestation-wait 20s", want: "attestation_wait is 20s"},
+		{config: sound, variables: "SPLITKEY_DEADLINE=40s", want: "slots last only 12s"},
+		{config: sound, flags: "--former-flag", want: "refuses the flags"},
+		{config: node + "listen: " + taken, want: "another listen"},
+		{config: sound + "status_listen: " + taken, want: "another status_listen"},
+		{config: listen + "beacon: " + noNode.URL, want: "no node of the new list can serve"},
+		{config: sound + "execution: " + noNode.URL, want: "no execution node of the new list can serve"},
+	} {
+		s.write("a/config.yaml", c.config)
+		s.poseAsOldWorker(c.flags, c.variables, held)
+		s.fails("restart --dir a", c.want)
+	}
+
+	s.must(os.Remove(workersPID)) // as with no /proc
+	s.write("a/config.yaml", sound+"deadline: 40s")
+	s.fails("restart --dir a", "slots last only 12s")
+	s.write("a/config.yaml", sound)
+	s.fails("restart --dir a", workerWasAsked)
+
+	s.poseAsOldWorker("", cli.PasswordVariable+"=password", held)
+	s.must(os.MkdirAll("a/pools", 0o700))
+	s.write("a/pools/cut.json", "{")
+	s.fails("restart --dir a", "would not serve each pool")
+	s.must(os.Truncate("a/keys.vault", 200))
+	s.fails("restart --dir a", "keys.vault: it is damaged")
+}

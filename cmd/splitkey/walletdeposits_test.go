@@ -1,0 +1,20 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+// The last run cannot be told from that of a snapshot which was put back after it, so it must not call its file new.
+func TestAnotherWalletsFirstDepositsAreExplained(t *testing.T) {
+	s := newShell(t)
+	_, setup := s.startSetup(" --transactions mandate.json")
+	<-setup.ended
+	s.sendFromAnotherWallet("mandate.json")
+	s.fails("pool create --dir p --transactions switches.json", "switches.json has 1 transaction")
+	s.sendFromAnotherWallet("switches.json")
+	said := s.run("pool create --dir p --transactions unused.json --json", "the first file gets that caution too", false)
+	if !strings.Contains(said, `"new":false`) {
+		t.Errorf("want a file that is not called new:\n%s", said)
+	}
+}

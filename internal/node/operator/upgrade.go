@@ -1,0 +1,63 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
+	"github.com/splitkey/splitkey/internal/node/monitor"
+)
+
+// ErrVaultUnchecked is what an Unlock returns to have CheckUpgrade do without the vault's contents.
+var ErrVaultUnchecked = errors.New("no password file is at hand")
+
+// CheckUpgrade is checkRestart from outside, for a worker of another program: that one judges by its own rules.
+// It takes the next worker's configuration, and the running one's status and addresses. It changes nothing.
+func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock, running monitor.Status, held []string) error {
+	o := newUnderstudy(dir, config)
+	defer o.log.Close()
+	if _, err := o.rehearse(unlock); err != nil && !errors.Is(err, ErrVaultUnchecked) {
+		return err
+	}
+	if err := cmp.Or(checkFolder(dir), config.TryPorts(o.seams.Sockets, held...)); err != nil {
+		return err
+	}
+	if o.pinned = newPinnedBeacon(o.node, dir, o.record); o.pinned.waiting() {
+		return nil // there is nothing yet to hold the deadlines and the nodes against
+	}
+	trial := nodeTrial{o, duty.NewChain(o.record.Network, o.pinned.confirmed()), running.Beacons}
+	if err := config.SetDeadlines(trial.chain); err != nil || !trial.oneServes() {
+		return err // on a chain that stands still, the upgrade may be the cure
+	}
+	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
+	defer cancel()
+	var noHead error
+	var execution sync.WaitGroup
+	isFollowed := func(h logkeeper.Health) bool {
+		return h.Problem == "" && h.HeadEpoch != nil && trial.isRecent(*h.HeadEpoch)
+	}
+	if slices.ContainsFunc(running.Logs, isFollowed) {
+		execution.Go(func() { noHead = trial.findExecutionHead(ctx, config) })
+	}
+	_, err := trial.tryNodes(ctx, config, trial.knownBeacons())
+	if execution.Wait(); err == nil && noHead != nil {
+		return fmt.Errorf("%w: %w", errLosesExecution, noHead)
+	}
+	return err
+}
+
+// knownBeacons returns those of the operator's beacon nodes that are in force, as far as their addresses with no secrets show.
+func (t nodeTrial) knownBeacons() (known []string) {
+	for i, node := range t.node.Health() {
+		if slices.ContainsFunc(t.beacons, func(h beacon.Health) bool { return h.Address == node.Address }) {
+			known = append(known, t.config.Beacon[i])
+		}
+	}
+	return known
+}
