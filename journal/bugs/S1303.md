@@ -1,6 +1,6 @@
 # S1303: a true vouch overrode an ended lease, so two committees signed
 
-**Status.** Fixed.
+**Status.** Fixed. [S1581](S1581.md) has since removed the exception for a chain that stands still.
 
 Case: vouch-beside-a-stuck-node
 

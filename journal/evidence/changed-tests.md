@@ -1707,3 +1707,10 @@ The same reader went through what had been weakened, or not read again, from `94
 | Test | Change | Second reader |
 |---|---|---|
 | `TestBlindReceiptsHideNoShortfall`, `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms` | Both pass. Their marks have gone to two new tests, of draws that still lose their blocks | none yet |
+
+## No vouch stands for a lease
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestAVouchOutlastsALeaseOnlyWhileTheChainStandsStill` | Now `TestNoVouchStandsForALease`. Its one case that wanted a plan was [S1581](../bugs/S1581.md), and now wants none | none yet |
+| The mutants `lease-by-a-vouch`, `view-takes-a-halt-back` and `unlogged-share-outlasts-the-opening` | The same bugs, in the new code. The first has a new test | none yet |

@@ -20,6 +20,8 @@
 
 - An idle committee of an unmigrated pool [waits for the migration](../decisions/before-the-migration.md). So does a new key whose members have no active one: [M1040](../bugs/M1040.md).
 - In such a pool, a member with no execution node stops unless it reaches f + 1 upgraded witnesses that have one: [S544](../bugs/S544.md).
+- An unmigrated pool stops, and takes no vouch, while the chain has no block in this epoch or the last: [S1581](../bugs/S1581.md).
+- A generation whose second dealing the opening leaves out stops until a restart, also with its first share: [S1580](../bugs/S1580.md).
 - With two operators away, an upgraded witness passes no member on v0.2.0: [S1302](../bugs/S1302.md).
 - A member that has not passed its start check signs no sync message or registration either: [W511](../bugs/W511.md).
 - Members that miss an import's check may need a node with old states, or a second import: [S961](../bugs/S961.md).

@@ -17,7 +17,8 @@ type leases struct {
 	fewAssents      bool // the word of f witnesses renews a lease
 	assentsUnread   bool // a witness's word holds for the present, whenever it has read the lane
 	forgetsRefusal  bool // witnesses that have objected can renew the lease later
-	vouchRenews     bool // a vouch renews a lease, although the chain has gone on since the last reading
+	vouchRenews     bool // a vouch renews a lease while the holders' beacon node, which may be stuck, has no later block
+	endsInVault     bool // only a save of the vault ends the generation
 	trustsYoungLane bool // the former members go by an opening as soon as the head has it
 }
 
@@ -29,7 +30,8 @@ type leaseState struct {
 	left    int  // epochs of the lease, with the present one
 	refused bool // f+1 witnesses have objected
 	hasRead bool // the holders have read the opening
-	behind  bool // the chain has a block that the holders have not read
+	behind  bool // the holders' beacon node has a block that they have not read
+	saved   bool // their vaults have followed the opening, which may never happen
 	opened  bool
 	age     int // of the opening, in epochs, up to leaseLength
 	unread  int // epochs since the holders' last reading, up to leaseLength
@@ -45,8 +47,10 @@ func (m leases) steps(s leaseState, take func(leaseState, label)) {
 	}, "an epoch passes")
 	step(func(s *leaseState) { s.left, s.hasRead, s.unread, s.behind = leaseLength, s.opened, 0, false }, "the holders read the lane")
 	step(func(s *leaseState) { s.vetted, s.objects = leaseLength, s.opened }, "an honest witness reads the lane")
-	step(func(s *leaseState) { s.opened, s.behind = true, true }, "the opening lands")
-	if !s.behind || m.vouchRenews {
+	step(func(s *leaseState) { s.opened = true }, "the opening lands")
+	step(func(s *leaseState) { s.behind = s.opened }, "the holders' beacon node catches up")
+	step(func(s *leaseState) { s.saved = s.hasRead }, "the holders save their vaults")
+	if !s.behind && m.vouchRenews {
 		step(func(s *leaseState) { s.left = leaseLength }, "the holders get true vouches")
 	}
 	if s.refused {
@@ -69,7 +73,7 @@ func (m leases) steps(s leaseState, take func(leaseState, label)) {
 }
 
 func (m leases) broken(s leaseState) []string {
-	holdersSign := !s.hasRead && (s.left > 0 || m.noLease)
+	holdersSign := !s.hasRead && (s.left > 0 || m.noLease) || s.hasRead && !s.saved && m.endsInVault
 	formerSign := s.opened && (s.age == leaseLength || m.trustsYoungLane)
 	return failing(map[string]bool{
 		haltBinds:       holdersSign && s.age == leaseLength,

@@ -185,6 +185,7 @@ var planted = map[string]string{
 	"fewAssents":      "lease-by-few-witnesses",
 	"assentsUnread":   "lease-by-witnesses-with-no-node",
 	"forgetsRefusal":  "lease-forgets-a-refusal",
+	"endsInVault":     "lease-lifts-before-the-end",
 	"vouchRenews":     "lease-by-a-vouch",
 	"trustsYoungLane": "lease-is-not-awaited",
 

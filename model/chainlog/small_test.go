@@ -172,6 +172,7 @@ func TestLeases(t *testing.T) {
 		{fewAssents: true}:      haltBinds,
 		{assentsUnread: true}:   haltBinds,
 		{forgetsRefusal: true}:  haltBinds,
+		{endsInVault: true}:     haltBinds,
 		{vouchRenews: true}:     haltBinds,
 		{trustsYoungLane: true}: noOverlap,
 	})

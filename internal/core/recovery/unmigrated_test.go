@@ -93,15 +93,13 @@ func TestBeforeTheMigrationAVouchCountsOnlyWhileTheLaneIsRead(t *testing.T) {
 	o.plans(85, 7)
 }
 
-func TestAVouchOutlastsALeaseOnlyWhileTheChainStandsStill(t *testing.T) {
+func TestNoVouchStandsForALease(t *testing.T) {
 	for name, c := range map[string]struct {
 		before, after duty.Slot // the beacon node's head, around the vouch
-		unread        int
-		plans         bool
 	}{
-		"the chain stands still":      {before: 45, after: 45, plans: true},
-		"the execution node is stuck": {before: 79, after: 79, unread: 1},
-		"the beacon node is silent":   {unread: 1},
+		"both nodes are stuck":        {before: 45, after: 45},
+		"the execution node is stuck": {before: 79, after: 79},
+		"the beacon node is silent":   {},
 		"the beacon node catches up":  {before: 45, after: 79},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -111,10 +109,10 @@ func TestAVouchOutlastsALeaseOnlyWhileTheChainStandsStill(t *testing.T) {
 			view.HeadOnly, view.Head.LeaseEnd = true, 6
 			o.hearsView(view)
 			o.do(func() { o.HearHead(c.before) })
-			expect(t, "those that may be halted", o.State().HaltsUnread, c.unread)
+			expect(t, "those that may be halted", o.State().HaltsUnread, 1)
 			o.do(o.Vouch)
 			o.do(func() { o.HearHead(c.after) })
-			expect(t, "whether it may plan", o.Guard.Cleared(o.validator(0)), c.plans)
+			expect(t, "whether it may plan", o.Guard.Cleared(o.validator(0)), false)
 		})
 	}
 }
@@ -128,4 +126,31 @@ func TestTheStateCountsSharesWithNoView(t *testing.T) {
 	expect(t, "those with a view", o.State().Unviewed, 0)
 	o.changeValidator(func(v *cluster.Validator) { v.OfOldLog = true })
 	expect(t, "those of the old log, with a stale head", o.State().Unviewed, 1)
+}
+
+func TestAVouchEndsWithTheLease(t *testing.T) {
+	o, view := unmigrated(t, 33), closedLane(4)
+	expect(t, "the vote", o.Guard.Record(o.validator(0), 35, o.vote(35, 2)), nil)
+	o.runTo(50, midSlot)
+	view.HeadOnly, view.Head.LeaseEnd = true, 6
+	o.hearsView(view)
+	o.do(o.Vouch)
+	expect(t, "whether it may plan under the lease", o.Guard.Cleared(o.validator(0)), true)
+	o.runTo(60, midSlot)
+	expect(t, "whether it may plan after it", o.Guard.Cleared(o.validator(0)), false)
+}
+
+func TestAnOpeningEndsALeftOutMoveButNotItsRepeatOnTheLane(t *testing.T) {
+	o, view := unmigrated(t, 53), closedLane(5)
+	o.hearsView(view, 2, 3)
+	o.runTo(60, midSlot)
+	expect(t, "whether it may plan before the opening", o.Guard.Cleared(o.validator(0)), true)
+	view.Head = slashing.Head{Opened: true}
+	for _, ended := range []map[cluster.GenerationID]bool{{o.validator(0).GenerationID(): true}, nil} {
+		view.EndedByOpening = ended
+		o.hearsView(view, 2, 3)
+		expect(t, "whether it may plan after it", o.Guard.Cleared(o.validator(0)), false)
+	}
+	o.changeValidator(func(v *cluster.Validator) { v.OfOldLog = false })
+	expect(t, "whether the lane's generation may", o.Guard.Cleared(o.validator(0)), true)
 }

@@ -109,7 +109,7 @@ func countUnlimited(c *cluster.Cluster) map[origin]int {
 }
 
 func (m *Machine) knowsHalts(head slashing.Head) bool {
-	return head.Opened || head.Read && (!head.HasLeaseEnded(m.since.epoch) || head.Reaches(m.Chain.EpochOf(m.time.head)))
+	return head.Opened || head.Read && !head.HasLeaseEnded(m.since.epoch)
 }
 
 // countUnviewed returns State's Unviewed and HaltsUnread.

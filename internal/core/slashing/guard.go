@@ -40,7 +40,6 @@ type Guard struct {
 	startEpoch    duty.Epoch
 	keptAfter     duty.Epoch              // from KeepPasses
 	vouchedIn     map[[32]byte]duty.Epoch // from NoteVouch, by pool
-	lastBlock     duty.Epoch              // from NoteLastBlock
 
 	tenures   map[tenureID]*tenure
 	lanesFrom duty.Slot // by our word, no lane signs for an earlier slot
@@ -77,7 +76,7 @@ func (g *Guard) Close() {
 	clear(g.lowestSources)
 	halts := map[[32]byte]View{} // no start ends a halt
 	for pool, view := range g.views {
-		halts[pool] = View{Halted: view.Halted}
+		halts[pool] = View{Halted: view.Halted, EndedByOpening: view.EndedByOpening}
 	}
 	g.views = halts
 	g.keptAfter, g.vouchedIn = math.MaxUint64, map[[32]byte]duty.Epoch{}

@@ -19,6 +19,9 @@ type View struct {
 	EndsIn map[cluster.GenerationID]duty.Epoch
 	// Halted has the generations whose key others may hold, unknown to the log. Nothing passes those, not even a vouch.
 	Halted map[cluster.GenerationID]bool
+	// EndedByOpening has our generations of the old log that the opening ends, as by leaving their move out. Nothing passes
+	// those either, but a move on the lane may take the same number.
+	EndedByOpening map[cluster.GenerationID]bool
 	// Agreed has the other operators that have given the same view since the start, by local id.
 	Agreed map[cluster.OperatorID]bool
 	// HasOpening says that Ended is from a log whose lane is open. A pool's old log alone may lack a move.
@@ -40,10 +43,6 @@ type Head struct {
 // HasLeaseEnded reports whether an opening may have ended our keys by an epoch.
 func (h Head) HasLeaseEnded(epoch duty.Epoch) bool { return h.LeaseEnd != 0 && h.LeaseEnd <= epoch }
 
-// Reaches reports whether the reading is from the epoch of the chain's last block, which is zero if that is unknown.
-// Only then can a vouch stand for a lease.
-func (h Head) Reaches(lastBlock duty.Epoch) bool { return 0 < lastBlock && lastBlock <= h.Epoch }
-
 // Clears reports whether the view shows no end of a generation, and 2f of its other members have given the same view.
 // A member for which also holds counts as one that has. That may be nil.
 func (view View) Clears(v *cluster.Validator, also func(cluster.OperatorID) bool) bool {
@@ -62,12 +61,19 @@ func (g *Guard) SetView(pool [32]byte, view View) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.revokeHalted(view.Halted)
-	if earlier := g.views[pool].Halted; len(earlier) > 0 {
-		halted := maps.Clone(earlier)
-		maps.Copy(halted, view.Halted)
-		view.Halted = halted
-	}
+	view.Halted = union(g.views[pool].Halted, view.Halted)
+	view.EndedByOpening = union(g.views[pool].EndedByOpening, view.EndedByOpening)
 	g.views[pool] = view
+}
+
+// union changes neither set.
+func union(earlier, later map[cluster.GenerationID]bool) map[cluster.GenerationID]bool {
+	if len(earlier) == 0 {
+		return later
+	}
+	all := maps.Clone(earlier)
+	maps.Copy(all, later)
+	return all
 }
 
 // Clear passes a generation until the next start, unless the view halts it.
@@ -104,7 +110,9 @@ func (g *Guard) cleared(v *cluster.Validator) bool {
 	return g.beyondDoubt[v.GenerationID()] || g.views[v.Pool].Clears(v, nil) && g.trustsViews(v) || g.keepsPass(v)
 }
 
-func (g *Guard) halted(v *cluster.Validator) bool { return g.views[v.Pool].Halted[v.GenerationID()] }
+func (g *Guard) halted(v *cluster.Validator) bool {
+	return g.views[v.Pool].Halted[v.GenerationID()] || v.OfOldLog && g.views[v.Pool].EndedByOpening[v.GenerationID()]
+}
 
 // wroteCleared reports whether we were past the start check when we wrote a validator's last plan.
 func (g *Guard) wroteCleared(v *cluster.Validator) bool {

@@ -51,14 +51,8 @@ func (g *Guard) isRecent(p storedPlan) bool {
 	return p.written && g.chain.EpochOf(p.Slot)+idleEpochs >= g.startEpoch
 }
 
-// NoteLastBlock takes the epoch of the beacon node's head.
-func (g *Guard) NoteLastBlock(epoch duty.Epoch) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.lastBlock = epoch
-}
-
-// NoteVouch lets a person's vouch stand for a vote in the latest epoch, and for a lease while the chain stands still.
+// NoteVouch lets a person's vouch stand for a vote in the latest epoch. It never stands for a lease: stuck nodes look just
+// like a chain that stands still.
 func (g *Guard) NoteVouch(pool [32]byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -106,9 +100,9 @@ func (g *Guard) mayBeHalted(v *cluster.Validator) bool {
 	if head.Opened || head.Epoch+1 >= g.latestEpoch {
 		return false
 	}
-	isVouched := g.vouchedIn[v.Pool]+1 >= g.latestEpoch
 	if head.HasLeaseEnded(g.latestEpoch) {
-		return !isVouched || !head.Reaches(g.lastBlock)
+		return true
 	}
+	isVouched := g.vouchedIn[v.Pool]+1 >= g.latestEpoch
 	return !isVouched && g.store.Watermark(v.PublicKey).Target+idleEpochs <= g.latestEpoch
 }

@@ -2,6 +2,7 @@ package sharedb
 
 import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
@@ -13,18 +14,41 @@ func (c *Contents) followOpening(key tbls.PublicKey, log *poolstate.State) (chan
 		return false
 	}
 	for place := range c.Validators[key].Generations {
-		held := &c.Validators[key].Generations[place]
-		if held.Superseded || !held.OfOldLog {
-			continue
-		}
-		logged := log.Validator(held.ValidatorID)
-		if logged == nil {
-			continue
-		}
-		if generation := logged.Generation(held.Generation); logged.Halted || generation == nil || !generation.Has(held.Digest()) {
+		if held := &c.Validators[key].Generations[place]; !held.Superseded && held.isEndedBy(log) {
 			c.Change(key, func(v *ValidatorShares) { v.Generations[place].Superseded = true })
 			changed = true
 		}
 	}
 	return changed
+}
+
+// isEndedBy is the one rule by which an opened log ends a share, in the vault and in memory.
+func (s *CertifiedShare) isEndedBy(opened *poolstate.State) bool {
+	if !s.OfOldLog {
+		return false
+	}
+	logged := opened.Validator(s.ValidatorID)
+	if logged == nil {
+		return false
+	}
+	generation := logged.Generation(s.Generation)
+	return logged.Halted || generation == nil || !generation.Has(s.Digest())
+}
+
+// EndedBy returns the generations whose share an opened log ends, whether or not the vault has followed that log.
+// It also has those for which a damaged state cannot tell.
+func (c *Contents) EndedBy(opened *poolstate.State) map[cluster.GenerationID]bool {
+	ended := map[cluster.GenerationID]bool{}
+	for key, v := range c.Validators {
+		for place := range v.Generations {
+			s := &v.Generations[place]
+			if !s.OfOldLog || s.Pool != opened.Pool || s != v.Latest(s.Generation) {
+				continue
+			}
+			if s.isEndedBy(opened) || opened.Damaged() && opened.Validator(s.ValidatorID) == nil {
+				ended[cluster.GenerationID{PublicKey: key, Generation: s.Generation}] = true
+			}
+		}
+	}
+	return ended
 }

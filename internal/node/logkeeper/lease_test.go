@@ -203,3 +203,17 @@ func TestAnOpeningIsYoungUntilEachLeaseHasEnded(t *testing.T) {
 		}
 	})
 }
+
+func TestAHaltOfAnotherCommitteesKeyEndsNoLease(t *testing.T) {
+	known.Bug(t, "M1582", "after the halt, the lease ends")
+	runMigrating(t, func(w migrating) {
+		w.old.Order(poollog.Order{Admit: []manifest.OperatorRecord{testpool.Record(21)}})
+		w.old.Append(poollog.Change{Confirm: new(w.old.State.LastMandate)})
+		other := w.old.Create(testpool.ValidatorID(77), testpool.Secret(77), []cluster.OperatorID{1, 2, 3, 21})
+		k, halting := w.upgradeWithTwoNodes(), w.old.Opening()
+		halting.Halted = []uint32{uint32(w.old.State.Validators[other.ValidatorID].Position)}
+		w.expectLease(k, true, "with no opening")
+		w.openWith(w.old, halting)
+		w.expectLease(k, true, "after the halt")
+	})
+}

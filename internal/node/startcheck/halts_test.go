@@ -4,8 +4,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
@@ -38,5 +40,33 @@ func TestTheEngineHearsOfAHaltWithOrWithoutAView(t *testing.T) {
 		expect("with no view", slashing.Head{Opened: true}, true)
 		view.Store(&logkeeper.View{State: opened})
 		expect("with a view", slashing.Head{Opened: true}, false)
+	})
+}
+
+// No vault follows the log here, as on a full volume or after `serve --stop`.
+func TestTheViewThatLiftsALeaseEndsALeftOutMove(t *testing.T) {
+	old := oldlog.New(oldlog.Definition(4))
+	kept := old.Create(testpool.ValidatorID(1), testpool.Secret(1), members)
+	moved := old.Create(testpool.ValidatorID(2), testpool.Secret(2), members)
+	pool, opened := old.Lane(), old.Open(old.Opening()).State
+	leftOut := old.Reshare(moved, testpool.Secret(2), members, 8)
+	var view atomic.Pointer[logkeeper.View]
+	view.Store(&logkeeper.View{State: pool.State, Unheard: true})
+	run(t, pool, func(logs Logs) Logs { return migrated{logs, &view} }, func(w *world) {
+		vault := vaultOf(1)
+		vault.Validators = map[tbls.PublicKey]sharedb.ValidatorShares{
+			kept.PublicKey:  {Generations: []sharedb.CertifiedShare{{Certificate: *kept}}},
+			moved.PublicKey: {Generations: []sharedb.CertifiedShare{{Certificate: *leftOut}}},
+		}
+		w.vaults[1].Store(vault)
+		w.restart()
+		for _, hasNoView := range []bool{true, false} {
+			view.Store(&logkeeper.View{State: opened, Unheard: hasNoView})
+			w.pass(slot)
+			got, want := w.lastView(), cluster.GenerationID{PublicKey: moved.PublicKey, Generation: 1}
+			if !got.Head.Opened || got.HeadOnly != hasNoView || len(got.EndedByOpening) != 1 || !got.EndedByOpening[want] {
+				w.Errorf("the engine has %+v", got)
+			}
+		}
 	})
 }

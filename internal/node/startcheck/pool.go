@@ -154,6 +154,7 @@ func (p *pool) tellHead(state *poolstate.State, head slashing.Head) {
 	}
 	if view.Head = head; head.Opened {
 		view.Halted = haltedIn(state, p.Vault().Record.Identity)
+		view.EndedByOpening = p.Vault().EndedBy(state) // in the same view that lifts the lease
 	}
 	p.own.told = &view
 	p.Viewed(view)
@@ -228,6 +229,7 @@ func (p *pool) checkOwn(
 	view := recovery.View{Start: start, Pool: p.id, OldRelease: map[cluster.OperatorID]bool{}}
 	view.Ended, view.EndsIn, view.Agreed = own.ended, own.endsIn, map[cluster.OperatorID]bool{}
 	view.Halted, view.Head, view.HasOpening = own.told.Halted, own.told.Head, own.old.opened
+	view.EndedByOpening = own.told.EndedByOpening
 	askAgain := time.Duration(state.Definition.ChainSpec.SlotMS) * time.Millisecond / 2
 	for peer, name := range peers {
 		theirs, answered := own.answers[peer]
