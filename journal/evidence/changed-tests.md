@@ -1714,3 +1714,10 @@ The same reader went through what had been weakened, or not read again, from `94
 |---|---|---|
 | `TestAVouchOutlastsALeaseOnlyWhileTheChainStandsStill` | Now `TestNoVouchStandsForALease`. Its one case that wanted a plan was [S1581](../bugs/S1581.md), and now wants none | none yet |
 | The mutants `lease-by-a-vouch`, `view-takes-a-halt-back` and `unlogged-share-outlasts-the-opening` | The same bugs, in the new code. The first has a new test | none yet |
+## With the fixes of L1506 to W1508
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestEachCommandGoesByEachStanding` | "no member's table" now wants both top-ups refused | none yet |
+| `TestABuyerWhoseRecipientIsOrderedLate…`, `TestInDrawnOutages…` | Their set-ups are shared with new tests | none yet |
+| `TestEveryConcernHasAFault` | The new concern `peers_unheard` has a reason, and no row. Only `monitor`'s table shows it | none yet |

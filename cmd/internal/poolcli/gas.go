@@ -204,13 +204,14 @@ anybody may deploy them, once. The command waits until that is final.`,
 }
 
 func (p openPool) cancelPassedOver(ctx context.Context) error {
-	cancelled, err := p.CancelPassedOver(ctx)
-	if err != nil {
+	switch cancelled, err := p.CancelPassedOver(ctx); {
+	case errors.Is(err, sender.ErrNoPayer):
+		cli.NoteUnread(p.cmd, err.Error())
+		p.cmd.PrintErrf("WARNING: %s.\n", cli.Printable(err.Error()))
+	case err != nil:
 		return fmt.Errorf("what this command has done stands, but %w", err)
-	}
-	if cancelled > 0 {
-		p.cmd.PrintErrf("NOTE: %s of an earlier command still waited for a block. That is cancelled: "+
-			"if you want it, run that command again.\n", cli.Counted(cancelled, "transaction"))
+	case cancelled > 0:
+		p.cmd.PrintErrf("NOTE: %s.\n", sender.SayCancelled(cancelled))
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package poolcli
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
@@ -17,7 +19,7 @@ func TestAnOrderThatBlocksPassedOverDoesNotLandAfterTheNextCommand(t *testing.T)
 	}{
 		"a revocation": {first: "delegate --exits 5000 GUARDIAN", next: row{line: "revoke --all GUARDIAN"}, words: "is cancelled"},
 		"a correction": {first: "bar OP1 GUARDIAN", next: row{line: "bar OP1 --lift GUARDIAN"}, words: "is cancelled"},
-		"an export":    {first: "bar OP1 GUARDIAN", next: row{line: "bar OP1 --transactions TMP/calls.json GUARDIAN", code: cli.Exported}},
+		"an export":    {first: "bar OP1 GUARDIAN", next: row{line: "bar OP1 --transactions TMP/calls.json GUARDIAN", code: cli.Exported}, words: "is cancelled"},
 		"a listing":    {first: "bar OP1 GUARDIAN", next: row{line: "policy"}, laterRecords: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -41,5 +43,12 @@ func TestACommandFailsIfItCannotCancelAnEarlierOrder(t *testing.T) {
 		t.run("delegate --exits 5000 GUARDIAN", true)
 		t.Ledger.SetBaseFee(wallet.DefaultMaxGasPrice)
 		t.expect(row{line: "revoke --all GUARDIAN", code: cli.Failed}, "MAY STILL LAND")
+	})
+}
+
+func TestACommandThatSendsNothingNeedsNoPayer(t *testing.T) {
+	withTable(t, func(t *table) {
+		must(0, os.WriteFile(filepath.Join(t.Pool.Dir, "payer.vault"), []byte("damaged"), 0o600))
+		t.expect(row{line: "plan --validators 1 --committee OP1,OP2,OP3,OP4", want: []string{"unread.#=1"}}, "without the payer's key")
 	})
 }

@@ -95,5 +95,14 @@ func TestNoCommandCountsOnAHaltedKey(t *testing.T) {
 		if targets := stakes.Plan(requests.LeastCap).Keyless(); len(targets) == 0 || slices.Contains(targets, halted) {
 			r.Errorf("Izar's plan chooses %v", targets)
 		}
+		for _, target := range stakes.Plan(requests.LeastCap).Targets { // `izar register` writes the requests of these
+			if target.Key == halted {
+				r.Error("Izar's plan would register the halted key")
+			}
+		}
+		outcome, err := r.pool.MakeIzarKeys(r.ctx, []tbls.PublicKey{halted}, coordinator.CeremonyOptions{AcceptUnaudited: true})
+		if err != nil || outcome.Done != 0 || !strings.Contains(outcome.String(), poolstate.ErrHalted.Error()) {
+			r.Errorf("a ceremony gives %+v, %v", outcome, err)
+		}
 	})
 }

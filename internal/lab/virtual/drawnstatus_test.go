@@ -1,17 +1,14 @@
 package virtual_test
 
 import (
-	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -27,25 +24,14 @@ var drawnOutages = flag.Int("drawn-outages", 4, "hold the pool's views against t
 
 // servePage starts the page of `splitkey pool serve`, and returns a function that gets a path of it.
 func servePage(n *virtual.Network) (get func(path string) []byte, stop func()) {
-	p, node := n.Pool.Onlooker()
-	ctx, cancel := context.WithCancel(n.T.Context())
-	watcher := &watch.Watcher{
-		Node: node, History: new(watch.History), Log: slog.New(slog.DiscardHandler),
-		ReadRoster: func(ctx context.Context) (*watch.Roster, error) { return watch.ReadRoster(ctx, p) },
-	}
-	var running sync.WaitGroup
-	running.Go(func() { must(0, watcher.Run(ctx)) })
+	watcher, stop := n.Pool.Watch()
 	page := dashboard.Handler(dashboard.Config{Report: watcher.Report, History: watcher.History.Last})
 	get = func(path string) []byte {
 		answer := httptest.NewRecorder()
-		page.ServeHTTP(answer, httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost"+path, nil))
+		page.ServeHTTP(answer, httptest.NewRequestWithContext(n.T.Context(), http.MethodGet, "http://localhost"+path, nil))
 		return answer.Body.Bytes()
 	}
-	return get, func() {
-		cancel()
-		running.Wait()
-		must(0, p.Close())
-	}
+	return get, stop
 }
 
 // poolStatus does what `splitkey pool status` does.

@@ -17,6 +17,27 @@ import (
 )
 
 func TestABuyerWhoseRecipientIsOrderedLateIsNotChargedTheSellersFees(t *testing.T) {
+	expectEachIsChargedItsOwnFees(t, func(n *virtual.Network, h *poolHistory, sale string) {
+		h.do(func(ctx context.Context, p *coordinator.Pool) {
+			p.Payment.ExportTo = filepath.Join(n.T.TempDir(), "never-sent.json")
+			changes := must(settings.Compare(strings.NewReader(sale), must(p.Settings(ctx)))).Changes
+			if _, err := p.ApplySettings(ctx, changes, coordinator.SettingsEpochs{}); !coordinator.IsHandedOn(err) {
+				n.T.Fatal(err)
+			}
+		})
+		n.RunTo(109) // after the epoch for which that was written
+		h.applySettings(sale, nil)
+	})
+}
+
+func TestABuyerThatIsDatedBeforeItsRecipientIsNotChargedTheSellersFees(t *testing.T) {
+	expectEachIsChargedItsOwnFees(t, func(n *virtual.Network, h *poolHistory, sale string) {
+		n.RunTo(69)
+		h.applySettings(sale, new(epochAt(n, 48)))
+	})
+}
+
+func expectEachIsChargedItsOwnFees(t *testing.T, sell func(n *virtual.Network, h *poolHistory, sale string)) {
 	t.Parallel()
 	const scenario = "{validators: 1, slots_per_epoch: 4, slots: 152, own_blocks: true, proposal_share: 0.5}"
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
@@ -28,15 +49,7 @@ func TestABuyerWhoseRecipientIsOrderedLateIsNotChargedTheSellersFees(t *testing.
 		h.applySettings(fileFor(duty.Address{0x44}), nil)
 		n.RunTo(29)
 		sale := fileFor(duty.Address{0x55})
-		h.do(func(ctx context.Context, p *coordinator.Pool) {
-			p.Payment.ExportTo = filepath.Join(n.T.TempDir(), "never-sent.json")
-			changes := must(settings.Compare(strings.NewReader(sale), must(p.Settings(ctx)))).Changes
-			if _, err := p.ApplySettings(ctx, changes, coordinator.SettingsEpochs{}); !coordinator.IsHandedOn(err) {
-				n.T.Fatal(err)
-			}
-		})
-		n.RunTo(109) // after the epoch for which that was written
-		h.applySettings(sale, nil)
+		sell(n, h, sale)
 		n.RunTo(151)
 
 		r := reportAccounts(n, n.T.TempDir(), epochQuery(accounts.ByCustomer, epochAt(n, 0), epochAt(n, 132)))

@@ -45,7 +45,7 @@ func TestEachCommandGoesByEachStanding(t *testing.T) {
 			for _, o := range c.Operators() {
 				must(0, os.Remove(tablesOf(o)[0]))
 			}
-		}, "status page plan top-up top-up-of-a-source create"},
+		}, "status page plan create"},
 		"lost":    {survey.Lost, false, func(c *standingCase) { loseIzarKeys(c.Network, 1, 2) }, "status page create"},
 		"refused": {survey.Refused, false, nil, ""},
 		"stopping": {survey.Stopping, false, func(c *standingCase) {

@@ -59,6 +59,7 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"no_liveness":    "it takes an imported keystore",
 	"nothing_signed": "it takes epochs, and other concerns come and go beside it; see TestAnOperatorThatLandsNothingIsNotReady",
 	"handover_open":  "it takes a switch of four epochs; handover_test.go has it",
+	"peers_unheard":  "it takes a copy or an absent worker beside cut links, which raise concerns of their own",
 	"upgrade_due":    "it takes a build of the next release",
 	"index_unknown":  "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
 

@@ -90,7 +90,7 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 	if err != nil && !IsHandedOn(err) {
 		return first, err
 	}
-	return first, cmp.Or(p.changeCustomers(changes, from.Customers, next, first, err == nil), err)
+	return first, cmp.Or(p.changeCustomers(changes, from.Customers, next, first), err)
 }
 
 // datesEarlierSales reports whether an epoch is meant for the buyers of an earlier file, since this one has none.
@@ -99,7 +99,7 @@ func datesEarlierSales(changes []settings.Change, from *duty.Epoch) bool {
 }
 
 // changeCustomers begins a buyer with its validator's new fee recipient, since the seller's account is paid until then.
-func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next, policiesFrom duty.Epoch, isOrdered bool) error {
+func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next, policiesFrom duty.Epoch) error {
 	now, recipientFrom := time.Now(), map[manifest.Digest]duty.Epoch{}
 	for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.FeeRecipient }) {
 		recipientFrom[change.ValidatorID] = policiesFrom
@@ -108,6 +108,7 @@ func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next
 		for id, begins := range recipientFrom {
 			if datesEarlierSales(changes, from) && begins > 0 && lastTerm(book, id).From >= next {
 				book.Assign(id, customers.Term{From: *from, Name: book.Latest(id)}, now)
+				book.AwaitRecipient(id)
 			}
 		}
 		for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.Customer }) {
@@ -127,7 +128,7 @@ func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next
 			default:
 				book.AssignFirst(id, change.To, begins, now)
 			}
-			if !isOrdered && recipientFrom[id] > 0 {
+			if recipientFrom[id] > 0 {
 				book.AwaitRecipient(id)
 			}
 		}

@@ -128,7 +128,7 @@ func (c *command) checkSignUnderIzar(validators []*validator, onChain map[tbls.P
 	then := requests.Chain{Epoch: c.State().EpochAt(time.Now()), Izar: requests.ForkEpoch(chain, duty.Izar)}
 	barred := map[tbls.PublicKey]error{}
 	for _, v := range staking {
-		if standing := then.StandingAtFork(v.Evidence); v.Renewal != nil && standing.IsBarred() {
+		if standing := then.StandingAtFork(v.Evidence); v.Renewal != nil && standing != survey.Signs {
 			barred[v.Key] = standing.Err()
 		}
 	}

@@ -69,8 +69,8 @@ type Entry struct {
 	// AssumedUntil is the first epoch that somebody has named, in a copy of the book that had never heard of the validator.
 	// Another copy may know better whose the epochs before it are.
 	AssumedUntil duty.Epoch
-	// Awaiting has the first epochs of the terms that were to begin with a new fee recipient that was not yet ordered.
-	// Until it is, the chain pays the seller's.
+	// Awaiting has the first epochs of the terms that come with a new fee recipient.
+	// Until that is in force, the chain pays the seller's.
 	Awaiting []duty.Epoch
 }
 
@@ -126,7 +126,7 @@ func (b Book) assign(validator manifest.Digest, term Term, surelyFrom duty.Epoch
 	}
 }
 
-// AwaitRecipient notes that the fee recipient of a validator's last term is not yet ordered.
+// AwaitRecipient notes that the fee recipient of a validator's last term may begin later than that term.
 func (b Book) AwaitRecipient(validator manifest.Digest) {
 	if entry := b[validator]; len(entry.Terms) > 1 {
 		entry.Awaiting = union(entry.Awaiting, entry.Terms[len(entry.Terms)-1].From)

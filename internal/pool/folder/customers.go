@@ -30,7 +30,7 @@ type signedCustomers struct {
 	Signature manifest.Signature `codec:"4,signature,unsigned"` // by that key
 	// AssumedUntil has, for each group, the epoch before which another copy's history counts over this one's.
 	AssumedUntil []duty.Epoch `codec:"100,assumed_until"`
-	// Awaited are the sales whose new fee recipient was only drafted. What the former one gets is charged to the seller.
+	// Awaited are the sales that come with a new fee recipient. What the former one gets is charged to the seller.
 	Awaited  []customers.Awaited `codec:"101,awaited_recipients"`
 	Unknown  codec.Unknown
 	Original codec.Original

@@ -11,10 +11,23 @@ import (
 // slotsToCancel bounds what a thief of the payer's key can add to the time of an export.
 const slotsToCancel = 16
 
+// ErrNoPayer says that the payer's key cannot be read. A pool can do without it.
+var ErrNoPayer = errors.New("without the payer's key it is not known whether a transaction of its account still waits")
+
+// SayCancelled returns the words for so many cancelled transactions.
+func SayCancelled(count int) string {
+	return fmt.Sprintf("Of an earlier command's transactions, %d still waited for a block. That is cancelled, at the payer's cost: "+
+		"if you want it, run that command again", count)
+}
+
 // CancelPassedOver sees to it that no transaction of an earlier command lands after this one has planned without it.
 // It returns how many it has cancelled.
 func (s *Sender) CancelPassedOver(ctx context.Context) (cancelled int, _ error) {
-	if s.wallet == nil || !s.wallet.HasCaughtUp() {
+	payer, err := s.Wallet()
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNoPayer, err)
+	}
+	if !payer.HasCaughtUp() {
 		if err := s.CatchUp(ctx); err != nil {
 			return 0, fmt.Errorf("it is not known whether a transaction of an earlier command still waits: %w", err)
 		}
@@ -34,12 +47,11 @@ func (s *Sender) CancelPassedOver(ctx context.Context) (cancelled int, _ error) 
 
 // cancelBeforeExport keeps both wallets from paying for one order. Its failure must stop no export, which is how a pool
 // does without its payer.
-func (s *Sender) cancelBeforeExport(ctx context.Context) error {
+func (s *Sender) cancelBeforeExport(ctx context.Context) (cancelled int, _ error) {
 	if s.wallet == nil || !s.wallet.HasCaughtUp() {
-		return nil
+		return 0, nil
 	}
 	ctx, stop := context.WithTimeout(ctx, slotsToCancel*s.slotLength())
 	defer stop()
-	_, err := s.CancelPassedOver(ctx)
-	return err
+	return s.CancelPassedOver(ctx)
 }

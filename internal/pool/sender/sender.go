@@ -102,6 +102,7 @@ type ExportedError struct {
 	Transactions int
 	Expiry       duty.Epoch // zero if they never expire
 	IsLast       bool       // they complete the command, and another run would give its order anew
+	Cancelled    int        // so many transactions of the folder's own account
 	Earlier      error      // why a transaction of the folder's own account may do the same, if one may
 }
 
@@ -116,6 +117,9 @@ func (e *ExportedError) Error() string {
 	}
 	if e.IsLast {
 		next = "That completes this command, so do not run it again: `splitkey pool status` shows when its record is final"
+	}
+	if e.Cancelled > 0 {
+		next += ". " + SayCancelled(e.Cancelled)
 	}
 	if e.Earlier != nil {
 		next += ". But " + e.Earlier.Error()
@@ -329,7 +333,7 @@ func (s *Sender) Export(ctx context.Context, expiry duty.Epoch, calls ...anchor.
 	if err != nil {
 		return err
 	}
-	earlier := s.cancelBeforeExport(ctx)
+	cancelled, earlier := s.cancelBeforeExport(ctx)
 	all := slices.Concat(s.exported, calls)
 	text, err := wallet.Export(chainID, all...)
 	if err != nil {
@@ -339,7 +343,7 @@ func (s *Sender) Export(ctx context.Context, expiry duty.Epoch, calls ...anchor.
 		return err
 	}
 	s.exported = all
-	return &ExportedError{Path: s.ExportTo, Transactions: len(all), Expiry: expiry, Earlier: earlier}
+	return &ExportedError{Path: s.ExportTo, Transactions: len(all), Expiry: expiry, Cancelled: cancelled, Earlier: earlier}
 }
 
 // HasSent reports whether the node may have got any of this command's records.
