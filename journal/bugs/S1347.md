@@ -12,6 +12,6 @@ Case: stalled-import-forgives-live-client
 
 **Fix.** Only a vote up to the epoch of the member's start counts so. The member reads each later epoch that it has not watched, and a vote there is a sighting. One such member holds all others back. If all have started since the vote, they look like restored ones, which is [S961](S961.md).
 
-**Cost.** A member whose execution node has lagged may report its own committee's vote, until f + 1 verdicts overrule that.
+**Cost.** A member whose execution node has lagged may report its own committee's vote, until 2f + 1 verdicts overrule that: [S1620](S1620.md).
 
 **Test.** `TestAMemberThatHasRunThroughAStallForgivesNoVote`, the model's control `forgivesUnwatched`, and the mutant `import-check-forgives-votes-since-its-start`.

@@ -25,6 +25,7 @@
 - With two operators away, an upgraded witness passes no member on v0.2.0: [S1302](../bugs/S1302.md).
 - A member that has not passed its start check signs no sync message or registration either: [W511](../bugs/W511.md).
 - Members that miss an import's check may need a node with old states, or a second import: [S961](../bugs/S961.md).
+- A member that takes its committee's vote for a stranger's waits for 2f + 1 verdicts: [S1620](../bugs/S1620.md).
 - Nodes that differ load more states, and leave a gap in the books if those settle nothing: [W1120](../bugs/W1120.md), [P1460](../bugs/P1460.md).
 - Plans that follow a reshuffle take an fsync in each slot of that epoch: [M15](../bugs/M15.md).
 - After a split, a dead leader whose clock was behind costs a short round: [M1162](../bugs/M1162.md).

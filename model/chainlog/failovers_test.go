@@ -35,3 +35,15 @@ func TestLateSightings(t *testing.T) {
 	expect(t, "no denials", strict, holds)
 	check(t, "no denials, and no pass after a restore", holds, func() result { return search(strict, passesAfterARestore) })
 }
+
+func TestOverrulings(t *testing.T) {
+	for f := 1; f <= 2; f++ {
+		t.Run(fmt.Sprint("f=", f), func(t *testing.T) {
+			expect(t, "2f old members", overrulings{f: f, old: 2 * f}, holds)
+			expect(t, "f old members and f liars", overrulings{f: f, liars: f, old: f}, holds)
+			expect(t, "old members that sign", overrulings{f: f, old: 3 * f}, joinsItsCommittee)
+			expect(t, "fewOverrule", overrulings{f: f, old: 2 * f, fewOverrule: true}, staysRefused)
+			expect(t, "open: 2f+1 are old or lie", overrulings{f: f, liars: f, old: f + 1}, staysRefused)
+		})
+	}
+}

@@ -26,7 +26,7 @@ const (
 	// DoppelgangerChecking waits for two quiet epochs.
 	DoppelgangerChecking DoppelgangerState = 1
 	// DoppelgangerDetected may not sign until the pool imports the key again. There is one exception. A vote from OwnFrom
-	// on may be our own committee's, so f+1 members can still pass the key.
+	// on may be our own committee's, so 2f+1 members can still pass the key.
 	DoppelgangerDetected DoppelgangerState = 2
 	// DoppelgangerPassed may sign. Either the sharing is no import, or was imported before genesis, or two whole epochs in
 	// a row were quiet, or f+1 members say that they were.

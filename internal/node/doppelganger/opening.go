@@ -18,7 +18,7 @@ import (
 //
 // If nobody has watched the opening, a member can refuse the key later. But a later vote on the chain may also be our own
 // committee's, from before a restore. So those epochs must be quiet too, or else every other member must deny a sighting.
-// A vote from after our start is from before no restore of ours, and so is a sighting. Only f+1 verdicts overrule that.
+// A vote from after our start is from before no restore of ours, and so is a sighting. Only 2f+1 verdicts overrule that.
 
 // span is the epochs from one up to, but not including, another.
 type span struct{ from, until duty.Epoch }

@@ -49,14 +49,23 @@ func (t *Verdicts) Count(from manifest.Key, w Verdict) {
 	t.givenBy[w][from] = true
 }
 
-// Save ends each check on which f+1 members have given their verdict.
+// isEnough reports whether so many verdicts end a check. If a vote that we have seen was our committee's, 2f+1 others have
+// passed the key. Fewer prove nothing against it, since an honest member on v0.3.0 may have forgiven that vote.
+func isEnough(members map[manifest.Key]bool, imported *sharedb.CertifiedShare) bool {
+	if imported.Doppelganger.State == sharedb.DoppelgangerDetected {
+		return len(members) > 2*imported.Members.F()
+	}
+	return len(members) > imported.Members.F()
+}
+
+// Save ends each check on which enough members have given their verdict.
 func (t *Verdicts) Save() error {
 	before := t.ShareDB.Contents()
 	maps.DeleteFunc(t.givenBy, func(w Verdict, _ map[manifest.Key]bool) bool { return !w.isAwaited(before) })
 	var enough []Verdict
 	for w, members := range t.givenBy {
 		imported := before.Validators[w.Key].Current()
-		if len(members) > imported.Members.F() {
+		if isEnough(members, imported) {
 			delete(t.givenBy, w) // if it does not pass now, we ask the members again
 			if t.MayPass.check(imported) == nil {
 				enough = append(enough, w)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
@@ -98,5 +99,33 @@ func TestAKeeperInAnotherPlaceVotesOnce2fPlus1MembersHoldItsTokenOrTheFirstStamp
 		time.Sleep(91 * time.Second)
 		startKeeper("elsewhere")
 		expect("after a later reboot", true)
+	})
+}
+
+// Operator 4 is healthy, and runs v0.3.0, which drops tokens.
+func TestAKeeperInAnotherPlaceVotesBesideAMemberOnV030(t *testing.T) {
+	known.Bug(t, "M1622", `it may not vote, although all members are linked`)
+	synctest.Test(t, func(t *testing.T) {
+		var stamps *keeper.Stamps
+		var ours *keeper.Tokens
+		peers := map[cluster.OperatorID]*keeper.Tokens{}
+		for id := cluster.OperatorID(2); id <= 3; id++ {
+			peers[id] = keeper.NewTokens(booted(t, nil).Stamps, identity, "", time.Now, func(_ cluster.OperatorID, frame []byte) { ours.Frame(id, frame) })
+		}
+		for _, place := range []string{"here", "there"} {
+			stamps = booted(t, nil).Stamps
+			ours = keeper.NewTokens(stamps, identity, place, time.Now, func(to cluster.OperatorID, frame []byte) {
+				if peer := peers[to]; peer != nil {
+					peer.Frame(1, frame)
+				}
+			})
+			stamps.Expect(time.Hour, time.Hour)
+			for id := cluster.OperatorID(2); id <= 4; id++ {
+				ours.Linked(id)
+			}
+		}
+		if time.Sleep(12 * time.Second); !stamps.MayVoteWith([]cluster.OperatorID{1, 2, 3, 4}) {
+			t.Error("it may not vote, although all members are linked")
+		}
 	})
 }
