@@ -52,7 +52,7 @@ func (o *options) checkInPlaceOf(cmd *cobra.Command, worker *keeper.Process, run
 	if err != nil {
 		return err
 	}
-	passwordFile := o.namedPasswordFile()
+	passwordFile := o.passwordFile // the caller's environment may name another folder's
 	if named := cmp.Or(theirs.passwordFile, worker.Getenv(cli.PasswordVariable)); passwordFile == "" && named != "" {
 		passwordFile = worker.Path(named)
 	}

@@ -104,3 +104,17 @@ func TestAnUpgradeIsCheckedByTheNewProgramsRules(t *testing.T) {
 	s.must(os.Truncate("a/keys.vault", 200))
 	s.fails("restart --dir a", "keys.vault: it is damaged")
 }
+
+func TestAnUpgradeGoesByTheWorkersPasswordAndNotTheShells(t *testing.T) {
+	s := newShellWithSlots(t, 12*time.Second)
+	s.newOperator("a")
+	s.write("another", "the pool's own password")
+	t.Setenv(cli.PasswordVariable, "another")
+	s.answerAsOldWorker()
+	listener := testpool.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	held := testpool.Must(listener.File())
+	t.Cleanup(func() { s.must(held.Close()); s.must(listener.Close()) })
+	s.write("a/config.yaml", fmt.Sprintln("listen:", listener.Addr())+fmt.Sprintln("beacon:", s.beacon))
+	s.poseAsOldWorker("--password-file password", "", held)
+	s.fails("restart --dir a", workerWasAsked)
+}

@@ -12,6 +12,8 @@ Case: stopped-holders-sign-a-left-out-move, unsaved-halt-of-a-left-out-move
 
 **Fix.** `CertifiedShare.isEndedBy` is the rule for both. The view that lifts the lease carries all that this rule ends. It binds only generations of the old log, since a move on the lane can take the same number. The model's control is `endsInVault`.
 
+**Only read.** A reorg straight from one opening to another does not compute these ends again. A key whose creation or import the opening leaves out is not ended.
+
 **Cost.** Memory knows generations, and no sharings. So a generation whose second dealing is left out stops until a restart, also with its first share.
 
 **Tests.** `TestTheViewThatLiftsALeaseEndsALeftOutMove`, `TestAnOpeningEndsALeftOutMoveButNotItsRepeatOnTheLane`, and the mutant `lease-lifts-before-the-end`.

@@ -10,13 +10,16 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/settings"
 )
 
 func TestABuyerWhoseRecipientIsOrderedLateIsNotChargedTheSellersFees(t *testing.T) {
+	t.Parallel()
 	expectEachIsChargedItsOwnFees(t, func(n *virtual.Network, h *poolHistory, sale string) {
 		h.do(func(ctx context.Context, p *coordinator.Pool) {
 			p.Payment.ExportTo = filepath.Join(n.T.TempDir(), "never-sent.json")
@@ -31,14 +34,28 @@ func TestABuyerWhoseRecipientIsOrderedLateIsNotChargedTheSellersFees(t *testing.
 }
 
 func TestABuyerThatIsDatedBeforeItsRecipientIsNotChargedTheSellersFees(t *testing.T) {
+	t.Parallel()
 	expectEachIsChargedItsOwnFees(t, func(n *virtual.Network, h *poolHistory, sale string) {
 		n.RunTo(69)
 		h.applySettings(sale, new(epochAt(n, 48)))
 	})
 }
 
-func expectEachIsChargedItsOwnFees(t *testing.T, sell func(n *virtual.Network, h *poolHistory, sale string)) {
+func TestASaleOutlastsAChangeOfCustomersByTheEarlierRelease(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "L1511", `the payouts charge`)
+	expectEachIsChargedItsOwnFees(t, func(n *virtual.Network, h *poolHistory, sale string) {
+		n.RunTo(69)
+		h.applySettings(sale, new(epochAt(n, 48)))
+		h.do(func(_ context.Context, p *coordinator.Pool) {
+			must(0, p.Folder().DecideCustomers(func(book customers.Book) {
+				maps.Copy(book, customers.BookOf(book.Groups())) // all that v0.3.0 reads and writes
+			}))
+		})
+	})
+}
+
+func expectEachIsChargedItsOwnFees(t *testing.T, sell func(n *virtual.Network, h *poolHistory, sale string)) {
 	const scenario = "{validators: 1, slots_per_epoch: 4, slots: 152, own_blocks: true, proposal_share: 0.5}"
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
 		h, owners := &poolHistory{Network: n}, map[duty.Address]string{{0x44}: "seller", {0x55}: "buyer"}

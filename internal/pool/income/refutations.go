@@ -8,14 +8,18 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 )
 
 // This file settles a difference between two drafts by the validators' balances. A node is refuted only by its own word:
 // if one of its balances has changed by just what another node says was paid, and not by what it says itself.
-// So a withdrawal or a deposit refutes nobody, and a wrong node cannot refute a sound one.
+// A balance that may have had a withdrawal, a deposit or a slashing refutes nobody. Nor is a majority refuted.
 
 // mostExamined is how many of the validators in dispute are looked at. One with no other movement is enough.
 const mostExamined = 16
+
+// mayBeDeposit, in gwei, is half of the least deposit, since a sweep may have taken some.
+const mayBeDeposit = 500_000_000
 
 // gains are the changes of some balances, in gwei.
 type gains map[duty.ValidatorIndex]int64
@@ -24,11 +28,18 @@ type gains map[duty.ValidatorIndex]int64
 type part struct {
 	booked func(*Validator) int64
 	moved  func(*source, context.Context, duty.Epoch, []duty.ValidatorIndex) (gains, error)
+	slots  func(*duty.Chain, duty.Epoch) (first, end duty.Slot) // whose blocks are in that movement
 }
 
 var parts = []part{
-	{func(v *Validator) int64 { return v.SyncRewardGwei + v.SyncPenaltyGwei + v.BlockGwei }, (*source).movedByBlocks},
-	{(*Validator).AttestationGwei, (*source).movedByAttestations},
+	{
+		func(v *Validator) int64 { return v.SyncRewardGwei + v.SyncPenaltyGwei + v.BlockGwei }, (*source).movedByBlocks,
+		func(c *duty.Chain, e duty.Epoch) (_, _ duty.Slot) { return max(c.FirstSlot(e), 1), c.FirstSlot(e + 1) },
+	},
+	{
+		(*Validator).AttestationGwei, (*source).movedByAttestations,
+		func(c *duty.Chain, e duty.Epoch) (_, _ duty.Slot) { return c.FirstSlot(e + 2), c.FirstSlot(e+2) + 1 },
+	},
 }
 
 // examineSaved examines the saved drafts of some epochs, while the nodes still have their states.
@@ -71,7 +82,7 @@ func (r *Reader) refutes(ctx context.Context, past beacon.Past, p part, own *dra
 				others = append(others, p.booked(theirs))
 			}
 		}
-		if others != nil {
+		if 2*len(others) >= len(all) && !has(own.Slashed, ours.Index) {
 			disputed, claims = append(disputed, ours.Index), append(claims, others)
 		}
 	}
@@ -89,11 +100,36 @@ func (r *Reader) refutes(ctx context.Context, past beacon.Past, p part, own *dra
 		return false
 	}
 	for i, index := range disputed {
-		if gwei, isKnown := moved[index]; isKnown && slices.Contains(claims[i], gwei) {
+		gwei, isKnown := moved[index]
+		surplus := gwei - p.booked(own.Income.find(index))
+		if !isKnown || !slices.Contains(claims[i], gwei) || surplus >= mayBeDeposit {
+			continue
+		}
+		if first, end := p.slots(s.chain, own.Income.Epoch); surplus > 0 || !s.mayHaveWithdrawn(ctx, index, first, end) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayHaveWithdrawn reports whether a payload of some slots has a withdrawal of a validator, or cannot be read.
+func (s *source) mayHaveWithdrawn(ctx context.Context, index duty.ValidatorIndex, first, end duty.Slot) bool {
+	span, err := s.past.Blocks(ctx, first, end-1) // the head may be in the last slot
+	return err != nil || slices.ContainsFunc(append(span.Blocks, span.After), func(block beacon.Header) bool {
+		body, err := s.past.Body(ctx, block)
+		if err != nil {
+			return true
+		}
+		payloads, err := askAll(ctx, s.Reader, s.Executions, func(ctx context.Context, node *execution.Client) (*execution.Payload, error) {
+			return valuer{source: s, node: node}.findPayload(ctx, block.Slot, body.Payload)
+		})
+		if err != nil {
+			return body.Bid == nil // a builder may have withheld it
+		}
+		return slices.ContainsFunc(payloads, func(a answer[*execution.Payload]) bool {
+			return slices.ContainsFunc(a.value.Withdrawals, func(w execution.Withdrawal) bool { return uint64(w.From) == uint64(index) })
+		})
+	})
 }
 
 // movedByBlocks returns what an epoch's blocks have added to some balances. The step before them pays older attestations.

@@ -84,3 +84,13 @@ func TestASaleThatBeginsAfterTheForkKeepsTheSellersStakeApart(t *testing.T) {
 		}
 	}
 }
+
+func TestAComingSaleKeepsTheSellersStakeApartWhileTheForkHasNoDate(t *testing.T) {
+	c := registered(MostCap, 32, 32)
+	c.Izar, c.Stakes[0].Customer = Undated, "buyer"
+	sold := c.Stakes[1]
+	sold.Customer, sold.CustomerFrom, sold.Sellers = "buyer", c.Epoch+5000, []customers.Term{{Name: "seller"}}
+	if targets := len(c.Plan(MostCap).Targets); targets != 2 {
+		t.Errorf("the plan has %d targets", targets)
+	}
+}

@@ -96,10 +96,10 @@ type holder struct {
 // customersFromFork is equal for two validators whose income goes to the same customer in each epoch under Izar.
 func (c *Chain) customersFromFork(s *Stake) string {
 	terms := append(slices.Clone(s.Sellers), customers.Term{From: s.CustomerFrom, Name: s.Customer})
-	for len(terms) > 1 && terms[1].From <= c.Izar {
+	for len(terms) > 1 && terms[1].From <= c.soonestFork() {
 		terms = terms[1:]
 	}
-	terms[0].From = c.Izar
+	terms[0].From = 0
 	return fmt.Sprintf("%#v", terms)
 }
 

@@ -189,10 +189,14 @@ func (c *Chain) readStakes(ctx context.Context, node *beacon.Client, validators 
 
 // StandingAtFork returns a validator's standing once Izar has come. A fork with no date may come at once.
 func (c *Chain) StandingAtFork(s survey.Evidence) survey.Standing {
+	return s.Standing(max(c.Epoch, c.soonestFork()), true)
+}
+
+func (c *Chain) soonestFork() duty.Epoch {
 	if c.Izar == Undated {
-		return s.Standing(c.Epoch, true)
+		return c.Epoch
 	}
-	return s.Standing(max(c.Epoch, c.Izar), true)
+	return c.Izar
 }
 
 // isPendingAtFork reports whether the fork comes before a validator's consolidation into another of the pool can end.

@@ -30,7 +30,7 @@ def test(w):
 
     nodes = ["--beacon", w.url, "--beacon", Proxy(w.port).url, "--beacon", Proxy(w.port, None, after).url, "--execution", w.url]
     report = w.final_report(epoch, epoch, "validator", *nodes)
-    say("slot", paid, "by the third node:", edits[0])
+    say("slot", paid, "by the third node:", edits[:1])
     if report.get("gaps") or "error" in report:
         return say("a gap:", str(report.get("gaps") or report["error"])[:600])
     return w.differences(report)

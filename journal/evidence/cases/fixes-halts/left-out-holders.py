@@ -4,7 +4,7 @@ Exits 1 if a validator is slashed.
 
 stop: they have run `serve --stop`. blind: they have no execution node. cut: they have no node until after the migration.
 stuck: their nodes get no blocks. restart: they run `splitkey restart` before it. Afterwards, again: they run it again;
-lose: they lose the execution node; reboot: they stop and start; vouch: they vouch.
+lose: they lose the execution node; reboot: they stop and start; vouch: they vouch. churn: they restart again and again during the migration.
 """
 from lib import *
 
@@ -22,8 +22,14 @@ def check(w):
     if has("stuck"):
         each(Node.stick, [beacon, execution])
     beacon.cut, execution.cut = has("cut"), has("cut") or has("blind")
+    done = threading.Event()
+    def churn():
+        while has("churn") and not done.wait(2):
+            restart()
+    threading.Thread(target=churn, daemon=True).start()
     w.migrate_from_images()
     w.wait_epochs(3)
+    done.set()
     say(len(w.slashed()), "are slashed so far")
     beacon.cut, execution.cut = False, has("blind") or has("lose")
     if has("again"):

@@ -34,6 +34,8 @@ def check(w):
     w.upgrade(SECOND, "--beacon", node.url)
     w.await_votes(others or keys, w.epoch() + 1)
     each(lambda name: w.run(NEW, "splitkey", "restart", "--dir", name), SECOND)  # their pass then needs no listed peers
+    if not CONTROL:
+        os.remove(w.path("pool-guardian.vault.dealt-imports.json"))  # the image of that machine lacks it
     w.migrate_from_images()
     say(len(w.voted_after(w.epoch() - 2)), "keys attest after the migration")
     node.cut = not QUEUED
