@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // The last run cannot be told from that of a snapshot which was put back after it, so it must not call its file new.
@@ -16,5 +18,18 @@ func TestAnotherWalletsFirstDepositsAreExplained(t *testing.T) {
 	said := s.run("pool create --dir p --transactions unused.json --json", "the first file gets that caution too", false)
 	if !strings.Contains(said, `"new":false`) {
 		t.Errorf("want a file that is not called new:\n%s", said)
+	}
+}
+
+func TestAnotherWalletsFirstDepositsAreNew(t *testing.T) {
+	known.Bug(t, "W1542", "the first file is not called new")
+	s := newShell(t)
+	_, setup := s.startSetup(" --transactions mandate.json")
+	<-setup.ended
+	s.sendFromAnotherWallet("mandate.json")
+	s.fails("pool create --dir p --transactions switches.json", "switches.json has 1 transaction")
+	s.sendFromAnotherWallet("switches.json")
+	if said := s.run("pool create --dir p --transactions unused.json --json", `"new":`, false); !strings.Contains(said, `"new":true`) {
+		t.Errorf("the first file is not called new:\n%s", said)
 	}
 }

@@ -14,6 +14,6 @@ Case: caught-cheat-strands-an-api-job
 
 The first fix derived further ids from a job's name. Only that job could tell them from other validators, so it was of no use for plans and batches. Now every command and folder can, and that code is gone.
 
-**Cost.** Such a repeat first waits five minutes, with the folder locked. Each further order spends the delegation, and the earlier one keeps its seats until `pool discard`. A copy of the pool on v0.3.0 takes the ids for different validators, and would make both if the member came back.
+**Cost.** Such a repeat first waits five minutes, with the folder locked. Each further order spends the delegation, and the earlier one keeps its seats until `pool discard`. A copy of the pool on v0.3.0 takes the ids for different validators, and would make both if the member came back: see [L1641](L1641.md).
 
 **Test.** `TestADelegatedPlanExchangesAMemberThatHasDied`, `TestADelegatedBatchKeepsItsSizeAndCustomerThroughAnExchange`, `TestADelegatedPlanExchangesNoNamedMemberAndNeverOverdraws`, `TestALateDraftOfTheFirstTryGetsNoSecondDeposit`, `TestARepeatedJobExchangesAMemberThatHasDied`, `TestAJobHandsOutOneDepositWhicheverTryIsMadeFirst` and `TestAMembersRestartCostsAJobNoSecondOrder`.

@@ -1,6 +1,6 @@
 # W1427: v0.3.0's draft that revoked one key was called a failure
 
-**Status.** Fixed. Found by an outside tester. Case: old-revocation-draft-fails. No release has it.
+**Status.** Narrowed, and open for a draft that spares a later key. Found by an outside tester. Case: old-revocation-draft-fails. No release has it.
 
 **How it showed.** `pool apply` revoked the key, failed, and advised revoking a sound one.
 
@@ -10,4 +10,4 @@
 
 **Cost.** One fold of the log. A draft of v0.3.0 that spares a later key is still applied with a failure.
 
-**Test.** `TestAnEarlierReleasesRevocationOfOneKeySucceeds`.
+**Test.** `TestAnEarlierReleasesRevocationOfOneKeySucceeds`. `TestAnEarlierReleasesRevocationMaySpareALaterKey` is marked as expected to fail.

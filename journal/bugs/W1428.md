@@ -1,6 +1,6 @@
 # W1428: a top-up that v0.3.0 had drafted was never called new
 
-**Status.** Fixed. Found by an outside tester. Cases: old-top-up-draft-is-never-new, first-deposits-are-called-old. No release has it.
+**Status.** Fixed, but for [W1642](W1642.md). Found by an outside tester. Cases: old-top-up-draft-is-never-new, first-deposits-are-called-old. No release has it.
 
 **How it showed.** `pool apply` wrote no file, and `pool top-up` then wrote it as a repeat.
 

@@ -1,6 +1,6 @@
 # W1542: with `--transactions`, nothing said why a first file of deposits is not called new
 
-**Status.** The words are fixed. `"new": false` stays, since no folder can know better. Found by an outside tester. Case: first-deposits-are-called-old, which still exits 1.
+**Status.** Open. The words are fixed. `"new": false` stays, since no folder can know better. Found by an outside tester. Case: first-deposits-are-called-old, which still exits 1.
 
 **How it showed.** The run of `pool create` or `pool top-up` that first wrote the file said `"new": false`, and that it may have been sent. A script that sends only new files sent none.
 
@@ -15,4 +15,4 @@ Both runs see the same folder, to the inode, and the same chain. The members sig
 
 **Cost.** None.
 
-**Test.** `TestAnotherWalletsFirstDepositsAreExplained`.
+**Test.** `TestAnotherWalletsFirstDepositsAreExplained`. `TestAnotherWalletsFirstDepositsAreNew` is marked as expected to fail.

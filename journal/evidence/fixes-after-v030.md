@@ -32,6 +32,7 @@
 - Beside f + 1 members on v0.2.0, blobs that come in their last 750 ms get no vote: [M151](../bugs/M151.md).
 - To abandon a ceremony in its last step takes the guardian and a refresh: [P940](../bugs/P940.md).
 - A delegated `pool create` waits five minutes before it exchanges a silent member: [P911](../bugs/P911.md).
+- After an exchange that did not take effect, only the folder that began it may be able to finish the key: [L1641](../bugs/L1641.md).
 - A far leader that proposes no block is waited for up to a quorum's round trip longer: [M200](../bugs/M200.md).
 - An upgrade's restart opens the vault and asks the nodes first: [M1541](../bugs/M1541.md).
 - A pool's log is full up to one record sooner: [P1540](../bugs/P1540.md).

@@ -288,7 +288,7 @@ func planOf(batch []NewValidator) (plan mandate.Create) {
 func (c *command) madeOf(batch []NewValidator) (made MadeBatch) {
 	var keyed []*validator
 	for _, one := range batch {
-		if v := c.State().Validator(one.ID); v.Newest() != nil && v.CheckFirstDeposit() == nil {
+		if v := c.leading(one.ID); v.Newest() != nil && v.CheckFirstDeposit() == nil {
 			keyed = append(keyed, v)
 		}
 	}

@@ -61,12 +61,17 @@ func (c *command) isOrderedHere(v *validator) bool {
 	if !v.ByDelegate() {
 		return c.options.request == ""
 	}
+	return c.hasOrdered(c.firstOrder(v))
+}
+
+// firstOrder returns the members and the terms with which a generated key was ordered.
+func (p *Pool) firstOrder(v *validator) (mandate.NewKey, mandate.Create) {
 	key := mandate.NewKey{ValidatorID: v.ValidatorID, Members: survey.Intended(v)}
 	if first := v.Generation(0); first != nil {
 		key.Members = first.Members
 	}
-	own := c.State().OwnPoliciesFrom(v.ValidatorID, 0)[0].Own
-	return c.hasOrdered(key, mandate.Create{Credentials: v.Credentials, Gwei: v.Gwei, Own: own})
+	own := p.State().OwnPoliciesFrom(v.ValidatorID, 0)[0].Own
+	return key, mandate.Create{Credentials: v.Credentials, Gwei: v.Gwei, Own: own}
 }
 
 func (c *command) isInScope(v *validator) bool {

@@ -61,6 +61,9 @@ func (c *command) conclude(r *keyjob.Runner, err error) (*report.Outcome, error)
 	c.deposits = nil
 	// The cluster file comes first, since `splitkey verify` needs it to check the deposits.
 	err = errors.Join(err, unsigned, c.publish(r))
+	if len(signed) > 0 {
+		err = errors.Join(err, c.unshare(c.beatenTries()))
+	}
 	if c.ledger != nil {
 		err = errors.Join(err, c.writeDeposits(signed, outcome))
 	}

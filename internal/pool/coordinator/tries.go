@@ -135,13 +135,18 @@ func (p *Pool) unusedTries(validatorID manifest.Digest) []manifest.Digest {
 	return filter(manifest.TriesOf(validatorID), func(id manifest.Digest) bool { return p.State().Validator(id) == nil })
 }
 
-// takeOver gives some tries, before they are ordered, the customers of those that lead so far.
+// takeOver gives some tries, before they are ordered, the customers of those that lead so far, and their place in the store.
 func (c *command) takeOver(tries []mandate.NewKey) error {
 	book, err := c.Customers()
 	byCustomer := map[string][]manifest.Digest{}
+	var leaders []*validator
 	for _, key := range tries {
-		name := book.Latest(c.leading(key.ValidatorID).ValidatorID)
-		byCustomer[name] = append(byCustomer[name], key.ValidatorID)
+		leader := c.leading(key.ValidatorID)
+		name := book.Latest(leader.ValidatorID)
+		leaders, byCustomer[name] = append(leaders, leader), append(byCustomer[name], key.ValidatorID)
+	}
+	if err == nil {
+		err = c.unshare(leaders)
 	}
 	for name, ids := range byCustomer {
 		if err == nil {
@@ -149,4 +154,29 @@ func (c *command) takeOver(tries []mandate.NewKey) error {
 		}
 	}
 	return err
+}
+
+// unshare takes out of the store the orders of tries that are outranked, or about to be. v0.3.0 takes tries for different
+// validators, and makes each that the store has noted. The folder keeps its own note, since a late switch can still win.
+func (c *command) unshare(outranked []*validator) error {
+	if len(outranked) == 0 {
+		return nil
+	}
+	notes, err := c.folder.Notes()
+	if err != nil {
+		return err
+	}
+	var digests []manifest.Digest
+	for _, v := range outranked {
+		key, terms := c.firstOrder(v)
+		digests = append(digests, c.orderDigest(key, terms.Credentials, terms.Gwei, terms.Own))
+	}
+	return notes.UnshareOrders(digests)
+}
+
+// beatenTries returns the delegated keys' tries whose rivals have won with a switch.
+func (p *Pool) beatenTries() []*validator {
+	return filter(slices.Collect(p.State().Like((*validator).ByDelegate)), func(v *validator) bool {
+		return p.isOutranked(v) && p.leading(v.ValidatorID).Newest() != nil
+	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
@@ -140,5 +141,68 @@ func TestALateDraftOfTheFirstTryGetsNoSecondDeposit(t *testing.T) {
 		w.ok(w.pool.Apply(w.Context(), draft))
 		w.done(w.pool.Resume(w.Context()))
 		w.equal("deposits", len(w.deposits("pool")), 1)
+	})
+}
+
+// strandedBatch returns the one validator of the delegated batch "a", whose member has died before the dealing.
+func (w *world) strandedBatch() *poolstate.Validator {
+	w.delegate(delegation(9, 0))
+	w.sendGuardianAway()
+	w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{Batch: "a"}))
+	w.at("sending", 1, w.nodes[4].kill)
+	w.fails("op4", must(w.pool.Create(w.Context())))
+	return w.theValidator()
+}
+
+func TestTheRunThatExchangesAMemberHandsOutItsBatch(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		w.strandedBatch()
+		w.createBatch("a", 1)
+	})
+}
+
+// v0.3.0 knows no tries, and makes each key whose order the store has noted.
+func TestTheStoreKeepsNoOrderOfAnOutrankedTry(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		first := w.strandedBatch()
+		w.killedAt("dealing", 1, func(ctx context.Context) { _, _, _ = w.pool.CreateBatch(ctx, "a") })
+		w.equal("the folder has the first try's order", w.pool.HasNoteOf(first), true)
+		w.reopen("ordered-here.json")
+		w.createBatch("a", 1)
+		w.equal("the store has the first try's order", w.pool.HasNoteOf(first), false)
+	})
+}
+
+// beatenSecondTry has a batch order its second try, and returns that once a late switch of the first has won.
+func (w *world) beatenSecondTry() *poolstate.Validator {
+	first := w.strandedBatch()
+	w.killedAt("dealing", 1, func(ctx context.Context) { _, _, _ = w.pool.CreateBatch(ctx, "a") })
+	w.nodes[4].start()
+	w.pass(1)
+	w.ok(w.pool.ReadLog(w.Context()))
+	state := w.pool.State()
+	session := dkg.NewSession(state, first, nil, state.Expiry(time.Now()))
+	w.logAsThief(state, must(w.dealAsThief(session)), session.Expiry, nil)
+	w.pass(1)
+	return state.InOrder()[1]
+}
+
+func TestALateWinnersDepositTakesItsRivalFromTheStore(t *testing.T) {
+	inWorld(t, 5, func(w *world) {
+		second := w.beatenSecondTry()
+		w.createBatch("a", 1)
+		w.reopen("ordered-here.json")
+		w.ok(w.pool.ReadLog(w.Context()))
+		w.equal("the store has the second try's order", w.pool.HasNoteOf(second), false)
+	})
+}
+
+func TestALateSwitchLeavesAnEarlierReleaseNoRivalToMake(t *testing.T) {
+	known.Bug(t, "L1641", "the store has the second try's order")
+	inWorld(t, 5, func(w *world) {
+		second := w.beatenSecondTry()
+		w.reopen("ordered-here.json")
+		w.ok(w.pool.ReadLog(w.Context()))
+		w.equal("the store has the second try's order", w.pool.HasNoteOf(second), false)
 	})
 }
