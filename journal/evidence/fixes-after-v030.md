@@ -76,5 +76,5 @@ Each of the 179 scripts ran once at c2a88c39, with and without its control, on a
 |---|---|
 | 6 show their bug | C541, M10, M14, M15, M25 and M68 were open |
 | 4, of two scripts | A fix has broken their set-up. They have [adapted copies](cases/README.md) |
-| 1 | Helm was not installed yet |
-| 2 | Their set-up failed while 600 operators started on the same machine |
+| 1 | Helm was not installed yet. With it, the script passed |
+| 2 | Their set-up failed while 600 operators started on the same machine. Each passed its one repeat |

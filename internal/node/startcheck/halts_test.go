@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
@@ -67,6 +68,22 @@ func TestTheViewThatLiftsALeaseEndsALeftOutMove(t *testing.T) {
 			if !got.Head.Opened || got.HeadOnly != hasNoView || len(got.EndedByOpening) != 1 || !got.EndedByOpening[want] {
 				w.Errorf("the engine has %+v", got)
 			}
+		}
+	})
+}
+
+func TestALeaseStillEndsOnceThePoolsDefinitionIsLost(t *testing.T) {
+	known.Bug(t, "S1513", `the lease has no end`)
+	pool := oldlog.New(oldlog.Definition(4)).Lane()
+	var view atomic.Pointer[logkeeper.View]
+	view.Store(&logkeeper.View{State: pool.State, Unheard: true})
+	run(t, pool, func(logs Logs) Logs { return migrated{logs, &view} }, func(w *world) {
+		w.restart()
+		w.runTo(12)
+		view.Store(&logkeeper.View{})
+		w.pass(slot)
+		if head := w.lastView().Head; !head.HasLeaseEnded(14) {
+			w.Errorf("the lease has no end: %+v", head)
 		}
 	})
 }

@@ -1,0 +1,36 @@
+# Leaders' waits, upgrades and left-out moves
+
+An outside tester ran these on real processes, once each. The verdicts are those of the project's chain and audit.
+`$SPLITKEY_BIN` names the programs, `$SPLITKEY_OLD_BIN` those of v0.2.0, and `$SPLITKEY_V030_BIN` those of v0.3.0. Each find has its own note.
+
+## Held
+
+| Run | Commit | Result |
+|---|---|---|
+| `devnet run far-faulty-leaders.yaml` | cb1d9c49 | All 185 eligible duties landed, 37 blocks among them. v0.3.0 did as well |
+| `upgrade-by-restart.py` | cb1d9c49 | Six operators of v0.3.0, with different flags and no keys, restarted. The seventh had a wrong flag, which has been corrected and not run |
+| `left-out-holders.py stop blind restart` | cb1d9c49 | Nobody is slashed |
+| `left-out-holders.py cut blind vouch` | cb1d9c49 | Nobody is slashed |
+| `left-out-holders.py stop churn lose again vouch` | 8e8b615c | Nobody is slashed. `vouch` exits 0 with "now plans by its disk alone", although the keys stay stopped |
+| A left-out import whose holders the old log lists | cb1d9c49 | The migration keeps the import, and a second import deals nothing |
+| A left-out import, with the guardian's `.dealt-imports.json` intact | 8e8b615c | A second import is refused, for active and for queued keys |
+
+## Seen once
+
+`mixed-releases.py` on v0.3.0 with `far-faulty-leaders.yaml`, where three of seven upgrade, failed its audit: 179 of 185 eligible duties and 35 of 37 blocks landed. The misses were in two slots, while other runs loaded the same cores. It was not repeated, so the cause is open.
+
+## Open: a left-out import
+
+`left-out-import.py` ran twice at 822a8e18. The holders of an import that the migrated log lacks attest on after the migration. With their node down and the guardian's `.dealt-imports.json` lost, a second import to other members succeeds, and the keys attest. Nobody was slashed in the seven epochs after that node returned. Why not was not established.
+
+## Only read
+
+- `hasDroppedOut` and `tripTo`: no flaw was found.
+- `SetView` revokes kept passes for `Halted`, and not for `EndedByOpening`. Restarts during a migration showed no harm.
+
+## Not tried
+
+- A reorg of the opening, and then a restart, at a holder whose halt is only in memory.
+- An unmigrated pool that proposes all of its chain's blocks. After two epochs with no block it has no lease and cannot vouch, so it may stop for good.
+- A lost definition at the holders of a halted key.
+- The changes of 822a8e18.
