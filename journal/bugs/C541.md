@@ -22,6 +22,8 @@ That has one liar, and no node that lies. Step 3 reads no record after the switc
 
 A later release could do it, once no member can go back to v0.3.0. A newcomer would begin to sign only with a view of the log as of its watermark, and 2f + 1 former members that are past their start checks would show that no earlier certificate exists. That would move the point of no return by four epochs: newcomers that die just after the handover strand the key under any design.
 
+**A second reader,** on paper: the run holds, but needs E and F to sign with no fresh view, and shows only C and D on v0.3.0. So it does not rule out that later design for a move whose newcomers all have the new rule when they get their shares. That would need a proof that no v0.3.0 image of a newcomer can get or use its share.
+
 **Cost.** None.
 
 **Test.** Marked as expected to fail: `TestAKeyMovesBackIfTwoNewcomersDieBeforeTheHandover`.

@@ -19,4 +19,6 @@ The marked test's rig supplies those reports. With whole operators, one misled n
 **Tried,** in `model/keeper`: a member that has only confirmed goes back on 2f reports, as the marked test asks. The control `confirmerFalls` ends in a surrounding vote after 21,079 states.
 Leaving out the report of whoever asked for the confirmation should be safe. It was not built, since the liar would have the member sign instead.
 
+**A second reader,** on paper: the argument holds once a member has signed. But the marked test has it only confirm, where the unbuilt rule above may help. So no test stages the case that has no fix.
+
 **Tests.** `TestALiarCannotBindAMemberThatAloneIsMisled` passes, with no change to the product. Expected to fail: `TestOneLiarCannotKeepAMisledMemberFromTheChainsSource`, which begins after the confirmation.

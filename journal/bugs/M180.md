@@ -18,4 +18,4 @@ The dead member's return on the earlier release does not end that, since it is a
 **Cost.** None.
 
 **Tests.** `TestScriptAPoolBearsARestartBesideADeadMemberBeforeItMigrates`, with the real v0.2.0, which `make migration` runs. `TestAnUpgradedWitnessPassesOldMembersOnlyWhileNoMoveCanBeHidden`, and three mutants `standing-*`.
-Marked as expected to fail: `TestAnUpgradedWitnessWithNoSeatPassesOldMembers`.
+Marked as expected to fail: `TestAnUpgradedWitnessWithNoSeatPassesOldMembers` and `TestAnUpgradedWitnessPassesOldMembersWhileOtherOperatorsAreAway`.

@@ -13,4 +13,6 @@ A guardian that has signed a takeover, and migrates the dropped branch after it 
 
 **The fix that we refused.** Any opening that a member cannot explain could end its lease. Then one such guardian, with no fault and no helper, stops every validator for good, in a pool whose members sign no exit either. That loses more than it saves.
 
+**A second reader,** on paper: the two records do look alike. But that shows a choice, and no impossibility. To stop for both is safe, so this leaves a slashing open for the sake of duties.
+
 **Tests.** Marked as expected to fail: `TestAnOpeningByAGuardianWhoseConfirmationWeMissedEndsTheLease`. `TestAGuardianThatNeverTookOverEndsNoLease` is its twin, and passes.

@@ -1458,7 +1458,7 @@ These changes have had no second reader:
 
 A second reader compared each test function, mutant, scenario and walk-through from `83368aaf` to `749baedd`. The two commits of renames were checked by script:
 no number or operator changed in them, and each string of a test was sought in the old and the new messages. All are **as strict**, but for the first row, which is restored.
-The other rows are that reader's own changes, and have had no second reader.
+The other rows are that reader's own changes. Only the first row's repair has had a second reader: as strict.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1530,7 +1530,7 @@ It also read the later edits of tests that are new in this span. The last commit
 
 ### Weaker, and tightened by the reader
 
-These repairs have had no second reader.
+A second reader has read these repairs, in `366bf151`. Each is as strict or stricter.
 
 | Test | What it had lost | Now |
 |---|---|---|
@@ -1599,7 +1599,7 @@ None of the five promises of [safety.md](../../docs/safety.md) has changed. Thes
 
 ## A lease runs from a reading
 
-The announcement of an opening is gone: [S544](../bugs/S544.md). Second reader: none yet.
+The announcement of an opening is gone: [S544](../bugs/S544.md). A second reader found three of these weaker: [the verdicts](#since-c2a88c39).
 
 | Test | Change | Why |
 |---|---|---|
@@ -1610,7 +1610,7 @@ The announcement of an opening is gone: [S544](../bugs/S544.md). Second reader: 
 
 ## Checks that had stayed weaker at v0.3.0
 
-The same reader went through what had been weakened, or not read again, from `943b0e31` to `9dc43b6c`. Its three repairs have had no second reader.
+The same reader went through what had been weakened, or not read again, from `943b0e31` to `9dc43b6c`. A second reader has read its three repairs, which only add checks.
 
 | What | Verdict |
 |---|---|
@@ -1638,86 +1638,106 @@ The same reader went through what had been weakened, or not read again, from `94
 
 | Test | Change | Second reader |
 |---|---|---|
-| `TestANodeThatWantsARecipientServesOnlyIfItsStateHasTheParent` | Now `…OnlyIfItConfirmsItsAnswer`. It falsifies the new check's result in the same two ways, and a third | none yet |
-| `TestNumberCodeReturnsTheNumberOfTheBlockAskedFor`, `TestOnlyALaterStateHasABlocksHash` | Gone with their checks. `TestAConfirmationSucceedsOnlyForItsBlockAndItsAnswer` runs the new one on geth | none yet |
-| `TestAnEndlessWalkKeepsNoSpareOut`, `TestAFallbackServesBesideANodeThatMakesUpParents` | Their liars now confirm their answers. Since S962 they had failed the check, and so never reached the walk | none yet |
-| `TestOneWrongFieldOfTheFirstNodeChangesNoBooks` | Stricter: it excuses no gap, always runs the kinds that it had excused, and has a third chain with an outage ([P1460](../bugs/P1460.md)) | none yet |
-| Mutants `old-state-is-believed`, `unchecked-state-is-believed` | The same bugs in the new code, against the same tests | none yet |
-| `TestPagesOfTwoForksNeverMakeAThirdState` | It failed with [L964](../bugs/L964.md)'s spares: a left page now differs between the forks, so a mixture opens with the right data and secrets, but asks for a rewrite. The test now demands that of each mixture, and compares the rest as before | none yet |
-| `TestACopyThatEndsBeforeASaveIsRestored` | It demands one more share | none yet |
-| Mutant `a-start-clears` | The same bug. Whole operators in virtual time now catch it, in all three cases of a test, in the place of 1 simulated seed in 2,800 | none yet |
-| `TestAfterAnAbsenceAProofWaitsFor2fMembers`; mutants `import-again-checks-too-soon`, `import-check-counts-the-last-vote` | Only a new argument, and the same text spaced anew | none yet |
+| `TestANodeThatWantsARecipientServesOnlyIfItsStateHasTheParent` | Now `…OnlyIfItConfirmsItsAnswer`. It falsifies the new check's result in the same two ways, and a third | a second reader: stricter |
+| `TestNumberCodeReturnsTheNumberOfTheBlockAskedFor`, `TestOnlyALaterStateHasABlocksHash` | Gone with their checks. `TestAConfirmationSucceedsOnlyForItsBlockAndItsAnswer` runs the new one on geth | a second reader: as strict, by reading |
+| `TestAnEndlessWalkKeepsNoSpareOut`, `TestAFallbackServesBesideANodeThatMakesUpParents` | Their liars now confirm their answers. Since S962 they had failed the check, and so never reached the walk | a second reader: stricter |
+| `TestOneWrongFieldOfTheFirstNodeChangesNoBooks` | Stricter: it excuses no gap, always runs the kinds that it had excused, and has a third chain with an outage ([P1460](../bugs/P1460.md)) | a second reader: stricter |
+| Mutants `old-state-is-believed`, `unchecked-state-is-believed` | The same bugs in the new code, against the same tests | a second reader: as strict, and both are caught |
+| `TestPagesOfTwoForksNeverMakeAThirdState` | It failed with [L964](../bugs/L964.md)'s spares: a left page now differs between the forks, so a mixture opens with the right data and secrets, but asks for a rewrite. The test now demands that of each mixture, and compares the rest as before | a second reader: as strict on the state. A mixture keeps erased secrets until its rewrite, so the reader also demands that it refuses an append |
+| `TestACopyThatEndsBeforeASaveIsRestored` | It demands one more share | a second reader: stricter |
+| Mutant `a-start-clears` | The same bug. Whole operators in virtual time now catch it, in all three cases of a test, in the place of 1 simulated seed in 2,800 | a second reader: as strict, and caught |
+| `TestAfterAnAbsenceAProofWaitsFor2fMembers`; mutants `import-again-checks-too-soon`, `import-check-counts-the-last-vote` | Only a new argument, and the same text spaced anew | a second reader: as strict |
 
 ## With the fix of W1500
 
 | Test | Change | Second reader |
 |---|---|---|
-| `TestEveryCommandMeetsEveryTrouble`, `TestEachCommandHasARowInTheTable` | `setup`, `invite`, `serve` and `init` have rows, where they were exempt | none yet |
-| `TestACertificateIsRenewedWithNoRestart` | Follows a changed signature | none yet |
+| `TestEveryCommandMeetsEveryTrouble`, `TestEachCommandHasARowInTheTable` | `setup`, `invite`, `serve` and `init` have rows, where they were exempt | a second reader: stricter. The row of `invite` sees only its time run out |
+| `TestACertificateIsRenewedWithNoRestart` | Follows a changed signature | a second reader: as strict |
 
 ## Plans that move
 
 | Test | Change | Second reader |
 |---|---|---|
-| The simulation's check `second-plan` | Looser, because [the rule has changed](../bugs/M15.md): the process that wrote a plan may give it a later slot with the same source, once its slot is truly over. Any other process must keep the version that it found | none yet |
-| `TestWalksOfSeven` | Stricter: the rules' walks also move plans | none yet |
+| The simulation's check `second-plan` | Looser, because [the rule has changed](../bugs/M15.md): the process that wrote a plan may give it a later slot with the same source, once its slot is truly over. Any other process must keep the version that it found | a second reader: **weaker than the rule**, and tightened: no plan moves after a vote. It still sees no confirmation or adoption, which `move_test.go` does |
+| `TestWalksOfSeven` | Stricter: the rules' walks also move plans | a second reader: as strict. Its seeds now draw other walks |
 
 ## With the fixes of P911 and P940
 
 | Test | Change | Second reader |
 |---|---|---|
-| `TestAThiefAndALiarSpoilNoValidatorsKey` | It no longer demands that the thief's erasure succeeds. It wants the key at all three honest members. It had wanted a command with no failure, but the command rightly names the fourth, which has destroyed its part | none yet |
-| `TestARenewedTargetPassesAStoppedSourceOn` | A refusal fails it, in place of a panic, so that a mutant can count as caught | none yet |
-| Mutants `api-repeat-makes-new-validators`, `ceremony-is-erased-beside-a-running-member` | Their lines have moved to other files | none yet |
+| `TestAThiefAndALiarSpoilNoValidatorsKey` | It no longer demands that the thief's erasure succeeds. It wants the key at all three honest members. It had wanted a command with no failure, but the command rightly names the fourth, which has destroyed its part | a second reader: the old test was wrong, and this is as strict. `TestAWithheldCertificateSpoilsNothingAfterAResharing` keeps the old demands |
+| `TestARenewedTargetPassesAStoppedSourceOn` | A refusal fails it, in place of a panic, so that a mutant can count as caught | a second reader: as strict |
+| Mutants `api-repeat-makes-new-validators`, `ceremony-is-erased-beside-a-running-member` | Their lines have moved to other files | a second reader: as strict |
+
 ## Advice, and clocks that are apart
 
 | Test | Change | Second reader |
 |---|---|---|
-| `TestTheFallbackIsFoundBeforeTwoLiarsOnFarLinks` | Its mark is gone | none yet |
-| `TestLiarsThatHurryTheTimersOfFarMembersCostNoVote` | Its mark is gone. Its body is a helper that counts turns from the liars', and plays the same run | none yet |
-| The audit, under Izar | Stricter: a newcomer excuses blocks only until it can have regained its leaves | none yet |
+| `TestTheFallbackIsFoundBeforeTwoLiarsOnFarLinks` | Its mark is gone | a second reader: stricter |
+| `TestLiarsThatHurryTheTimersOfFarMembersCostNoVote` | Its mark is gone. Its body is a helper that counts turns from the liars', and plays the same run | a second reader: the same run. M1162's mark is on a new one |
+| The audit, under Izar | Stricter: a newcomer excuses blocks only until it can have regained its leaves | a second reader: stricter |
 
 ## A denial beside members of v0.2.0
 
 | Test | Change | Second reader |
 |---|---|---|
-| `TestAWithheldPayloadGetsItsVoteBesideTwoMembersOfAnEarlierRelease` | Replaced. It wanted our partials before 9 s, when they could be false. `TestAWithheldPayloadGetsItsVoteBesideMembersOfAnEarlierRelease` wants the whole signature submitted, in 15 committees | none yet |
+| `TestAWithheldPayloadGetsItsVoteBesideTwoMembersOfAnEarlierRelease` | Replaced. It wanted our partials before 9 s, when they could be false. `TestAWithheldPayloadGetsItsVoteBesideMembersOfAnEarlierRelease` wants the whole signature submitted, in 15 committees | a second reader: the old test was wrong, and this is stricter. Its old members are scripted |
 
 
 ## With the fixes of L1501 to P1504
 
 | Test | Change | Second reader |
 |---|---|---|
-| The `-adapted.py` copies of `undone-policy-…`, `corrected-policy-…`, `sale-keeps-…` and `new-recipient-…` | Each original ends in a refusal that asks for a flag. The copy gives that flag, and checks the same amounts | none yet |
-| The simulated execution node | Refuses a transaction that the account cannot pay beside its others that wait | none yet |
+| The `-adapted.py` copies of `undone-policy-…`, `corrected-policy-…`, `sale-keeps-…` and `new-recipient-…` | Each original ends in a refusal that asks for a flag. The copy gives that flag, and checks the same amounts | a second reader: **weaker by one flag.** The copies do not check the refusal without it, so run the originals too |
+| The simulated execution node | Refuses a transaction that the account cannot pay beside its others that wait | a second reader: stricter |
 
 ## With the fixes of M165 and M1424
 
 | Test | Change | Second reader |
 |---|---|---|
-| `TestAThiefsAttemptsDoNotBlockAnOfflineGuardiansMove` | It had no draft. Its body and its mark are now `…AMoveWithOnlyTheHotKey`, and the name went to a test with one | none yet |
-| The slashing store's samples; `newFleet` | Their literals have [M1424](../bugs/M1424.md)'s new field, as zero; it is split in two | none yet |
+| `TestAThiefsAttemptsDoNotBlockAnOfflineGuardiansMove` | It had no draft. Its body and its mark are now `…AMoveWithOnlyTheHotKey`, and the name went to a test with one | a second reader: as strict. The old body and mark are unchanged |
+| The slashing store's samples; `newFleet` | Their literals have [M1424](../bugs/M1424.md)'s new field, as zero; it is split in two | a second reader: as strict |
+
 ## The case of L1501's export
 
 | Test | Change | Second reader |
 |---|---|---|
-| `wallet-repeat-pays-twice-adapted.py` | The original counts the empty transfer that cancels as a second payment. The copy allows that one, and wants exactly one record | none yet |
+| `wallet-repeat-pays-twice-adapted.py` | The original counts the empty transfer that cancels as a second payment. The copy allows that one, and wants exactly one record | a second reader: **weaker by one fee.** It does not check that the second transaction is empty |
+
 ## The wait for a block's leader
 
 | Test | Change | Second reader |
 |---|---|---|
-| `TestBlindReceiptsHideNoShortfall`, `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms` | Both pass. Their marks have gone to two new tests, of draws that still lose their blocks | none yet |
+| `TestBlindReceiptsHideNoShortfall`, `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms` | Both pass. Their marks have gone to two new tests, of draws that still lose their blocks | a second reader: stricter. Both keep their draws |
 
 ## No vouch stands for a lease
 
 | Test | Change | Second reader |
 |---|---|---|
-| `TestAVouchOutlastsALeaseOnlyWhileTheChainStandsStill` | Now `TestNoVouchStandsForALease`. Its one case that wanted a plan was [S1581](../bugs/S1581.md), and now wants none | none yet |
-| The mutants `lease-by-a-vouch`, `view-takes-a-halt-back` and `unlogged-share-outlasts-the-opening` | The same bugs, in the new code. The first has a new test | none yet |
+| `TestAVouchOutlastsALeaseOnlyWhileTheChainStandsStill` | Now `TestNoVouchStandsForALease`. Its one case that wanted a plan was [S1581](../bugs/S1581.md), and now wants none | a second reader: the old case was wrong, and this is stricter |
+| The mutants `lease-by-a-vouch`, `view-takes-a-halt-back` and `unlogged-share-outlasts-the-opening` | The same bugs, in the new code. The first has a new test | a second reader: as strict, by reading |
+
 ## With the fixes of L1506 to W1508
 
 | Test | Change | Second reader |
 |---|---|---|
-| `TestEachCommandGoesByEachStanding` | "no member's table" now wants both top-ups refused | none yet |
-| `TestABuyerWhoseRecipientIsOrderedLate…`, `TestInDrawnOutages…` | Their set-ups are shared with new tests | none yet |
-| `TestEveryConcernHasAFault` | The new concern `peers_unheard` has a reason, and no row. Only `monitor`'s table shows it | none yet |
+| `TestEachCommandGoesByEachStanding` | "no member's table" now wants both top-ups refused | a second reader: stricter |
+| `TestABuyerWhoseRecipientIsOrderedLate…`, `TestInDrawnOutages…` | Their set-ups are shared with new tests | a second reader: as strict |
+| `TestEveryConcernHasAFault` | The new concern `peers_unheard` has a reason, and no row. Only `monitor`'s table shows it | a second reader: **one more exemption.** The older concerns are checked as before |
+
+## Since c2a88c39
+
+A model that wrote none of the changes read each one to an existing test, model, mutant, judge and case script. Its verdicts stand in the rows above, and here. No scenario file has changed.
+Its own repairs add checks and cases, and nobody else has read them.
+
+| Test | Verdict |
+|---|---|
+| `TestAHealthyPoolSignsThroughItsMigrationWithNoExecutionNodes` | **Weaker**, and the lost duties were no known issue. The old case is back, marked as [M1600](../bugs/M1600.md) |
+| `TestAnUpgradedWitnessWithNoSeatPassesOldMembers` | **Weaker:** no mark had operators away. `TestAnUpgradedWitnessPassesOldMembersWhileOtherOperatorsAreAway` now has |
+| `TestAHaltThatTheWitnessesReadEndsTheLeaseOfAMemberWithNoNode` | **Weaker.** The halt that the guardian has not signed is back. **Still weaker:** its restored witnesses have no node, so its last check cannot fail. Only a test of `lease.hear` holds the single objection and the lasting refusal. That catches `lease-forgets-a-refusal` |
+| The other tests of leases, their model and mutants | As strict, for the new rule |
+| Not listed: the models `keeper`, `startcheck`, `openings` and `standings` | As strict, with more steps and controls |
+| Not listed: `TestDrawnUpgrades`, `expectNoBar`, `TestFilesHoldEachRequestOnceAndInOrder`, two `lib.py`, and the simulated node's check of a state | As strict. Earlier seeds keep their draws, and the limits are the same |
+| Not listed: mutants `import-check-takes-unread-for-quiet`, `izar-plan-mixes-addresses`, `pass-outlasts-an-early-switch` | The same bugs, against the same tests |
+| Not listed: a mark each of C1222 and W822, and the sample of `step-announce-opening` | The marks went from unchanged bodies, and the sample with its step |

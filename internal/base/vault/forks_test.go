@@ -39,7 +39,7 @@ func TestPagesOfTwoForksNeverMakeAThirdState(t *testing.T) {
 				copy(pageOf(mixed, page), pageOf(theirs, page))
 			}
 		}
-		_, opened, err := OpenPaged(diskWithPaged(mixed), pagedName, "operator", pagedPassword)
+		p, opened, err := OpenPaged(diskWithPaged(mixed), pagedName, "operator", pagedPassword)
 		if errors.Is(err, ErrDamaged) {
 			continue
 		}
@@ -47,6 +47,9 @@ func TestPagesOfTwoForksNeverMakeAThirdState(t *testing.T) {
 		// The other fork's spares have secrets that this one has erased, so a mixture must be written anew.
 		if isMixed := !slices.Equal(mixed, ours) && !slices.Equal(mixed, theirs); opened.Interrupted != isMixed {
 			t.Fatalf("with the pages %b of the other fork, the vault needs a rewrite: %v", choice, opened.Interrupted)
+		}
+		if opened.Interrupted && !errors.Is(p.Append(&Change{Write: writerOf(nil)}), ErrNeedsRewrite) {
+			t.Fatalf("with the pages %b of the other fork, a save leaves them in the file", choice)
 		}
 		opened.Interrupted = false
 		if !reflect.DeepEqual(*opened, ourStates[1]) && !reflect.DeepEqual(*opened, theirStates[1]) {

@@ -68,6 +68,23 @@ func TestAWitnessThatMayHaveMissedATakeoverPassesNoOldMember(t *testing.T) {
 	})
 }
 
+// The witnesses hold keys, and all answer. The operators that are away hold none.
+func TestAnUpgradedWitnessPassesOldMembersWhileOtherOperatorsAreAway(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M180", "beside absent operators, a witness gives no word")
+	synctest.Test(t, func(t *testing.T) {
+		runUpgrade(t, 0, func(h *history) {
+			log := h.oldLog()
+			log.admitSecondCommittee()
+			h.setNodes(committees[0], true, 0, 1)
+			h.start(committees[0]...)
+			if time.Sleep(2 * epoch); !h.standsFor("alice", log.state.Head()) {
+				h.Error("beside absent operators, a witness gives no word")
+			}
+		})
+	})
+}
+
 func TestAnUpgradedWitnessWithNoSeatPassesOldMembers(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "M180", "a witness with no seat gives no word")

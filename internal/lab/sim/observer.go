@@ -149,10 +149,11 @@ type planHistory struct {
 	author   *process
 	versions []slashing.Plan
 	found    map[*process]slashing.Plan // what each later process had on its disk
+	isUsed   bool                       // some image has signed a vote by the plan's slot
 }
 
 // admits reports whether a process may have a plan, and notes that it has.
-// Only the author may change the plan: to a later slot with the same source, once its slot is truly over.
+// Only the author may change the plan: to a later slot with the same source, once its slot is truly over with no vote.
 func (h *planHistory) admits(p *process, plan slashing.Plan) bool {
 	if p != h.author {
 		if _, known := h.found[p]; !known {
@@ -161,7 +162,7 @@ func (h *planHistory) admits(p *process, plan slashing.Plan) bool {
 		return plan == h.found[p] && slices.Contains(h.versions, plan)
 	}
 	last := h.versions[len(h.versions)-1]
-	if plan.Source == last.Source && plan.Slot > last.Slot && p.now >= p.world.Start(last.Slot+1) {
+	if !h.isUsed && plan.Source == last.Source && plan.Slot > last.Slot && p.now >= p.world.Start(last.Slot+1) {
 		h.versions = append(h.versions, plan)
 		return true
 	}
@@ -209,6 +210,9 @@ func (p *process) observeSigning(seats *cluster.Cluster, vault *sharedb.Contents
 		_, limited := vault.Limit(sharedb.GenerationName{Pool: v.Pool, PublicKey: v.PublicKey})
 		p.partials[r.Partial] = signerState{v, v.Generation == 0 && promised && !limited && !v.HasSigningLimit()}
 		p.checkWindow("made", r.Duty.Kind, r.Duty.Slot)
+		if h := p.plans[planKey{v.GenerationID(), p.chain.EpochOf(r.Duty.Slot)}]; h != nil && r.Duty.Kind == duty.KindAttestation {
+			h.isUsed = h.isUsed || r.Duty.Slot <= h.versions[len(h.versions)-1].Slot
+		}
 	}
 }
 

@@ -67,7 +67,10 @@ func TestAHaltThatTheWitnessesReadEndsTheLeaseOfAMemberWithNoNode(t *testing.T) 
 		k, halting := w.upgradeWithTwoNodes(), w.old.Opening()
 		halting.Halted = []uint32{0}
 		w.expectLease(k, true, "with no opening")
-		w.openWith(w.old, halting)
+		w.Pool = w.old.Lane()
+		w.write(func() { _ = w.Land(oldlog.Seal(w.Pool, halting, testpool.HotKey)) }) // it is void
+		w.expectLease(k, true, "after a halt that the guardian has not signed")
+		w.write(func() { must(w, w.Land(oldlog.Seal(w.Pool, halting, testpool.GuardianKey))) })
 		w.expectLease(k, false, "after the halt")
 
 		w.keepers[1].stop()
