@@ -1,8 +1,8 @@
 # What the fixes after v0.3.0 cost
 
-**2027-01-09 · commit 452e51e6 · holds**
+**2027-01-09 · commit 7fb9112f · holds**
 
-**Result:** The programs gained 16,127 lines and lost 3,883. A duty in `storm.yaml` took 5% more CPU at the median of three pairs of runs, which is within their noise. No version of the links, the steps or the fold rose. Each bug's file has its own cost.
+**Result:** The programs gained 18,914 lines and lost 4,061. At 21e682ad a duty in `storm.yaml` took 5% more CPU at the median of three pairs of runs, which is within their noise. No version of the links, the steps or the fold rose. Each bug's file has its own cost.
 
 ## Formats
 

@@ -21,7 +21,7 @@ An outside tester ran these on real processes, once each. The verdicts are those
 
 ## Open: a left-out import
 
-`left-out-import.py` ran twice at 822a8e18. The holders of an import that the migrated log lacks attest on after the migration. With their node down and the guardian's `.dealt-imports.json` lost, a second import to other members succeeds, and the keys attest. Nobody was slashed in the seven epochs after that node returned. Why not was not established.
+`left-out-import.py` ran twice at 822a8e18. The holders of an import that the migrated log lacks attest on after the migration. With their node down and the guardian's `.dealt-imports.json` lost, a second import to other members succeeds, and the keys attest. Nobody was slashed in the seven epochs after that node returned. The reason is unknown: a returned holder showed no problem in its status, so both committees may have been free to sign.
 
 ## Only read
 
