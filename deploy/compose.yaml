@@ -16,7 +16,7 @@ services:
     volumes: ["operator:/operator"]
     secrets: [password]
     # A new container has a new keeper. To upgrade under the old one, keep the program in ./program, replace it there,
-    # and run `docker compose exec operator /splitkey restart`. For that, add "./program:/program:ro" to the volumes, and:
+    # and run `docker compose exec operator /program/splitkey restart`. For that, add "./program:/program:ro" to the volumes, and:
     # entrypoint: [/program/splitkey]
     # command: [run]
     #

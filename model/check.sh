@@ -35,7 +35,7 @@ recovery holds                 -DVOUCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DADOPT_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
 recovery holds                 -DKEEP_ADOPTED -DVOUCH -DEPOCHS=1
 recovery holds                 -DEPOCHS=1 -DSLOTS=3 -DLAG=2
-recovery no_double_vote        -DVOUCH_OWNS_VOTED_EPOCH -DVOUCH -DEPOCHS=1
+recovery no_double_vote        -DVOUCH_OWNS_EPOCH -DVOUCH -DEPOCHS=1
 recovery holds                 -DEPOCHS=4 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DONE_LOWEST_SOURCE -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DSIGN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0

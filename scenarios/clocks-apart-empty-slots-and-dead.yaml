@@ -8,6 +8,7 @@ slots_per_epoch: 8
 deadline_ms: 2000
 block_kb: 32
 own_blocks: true
+orphan_old_parents: true
 build_ms: 800
 dialects: [distance, zero]
 network: {rtt_ms: [[10, 45, 100], [45, 10, 80], [100, 80, 10]], jitter_ms: 5}

@@ -11,3 +11,4 @@ events:
   - {at: 0, who: {ids: [3]}, do: lie, how: equivocate}
   - {at: 19.01, for: 2, who: {ids: [6]}, do: kill, disk: stale, stale_slots: 4}
 own_blocks: true
+orphan_old_parents: true

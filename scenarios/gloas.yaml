@@ -12,6 +12,7 @@ block_ms: [1000, 3500]
 import_spread_ms: 300
 empty_share: 0.3
 own_blocks: true
+orphan_old_parents: true
 proposal_share: 0.6
 block_kb: 4
 blobs: 1

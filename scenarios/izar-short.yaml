@@ -12,6 +12,7 @@ heze_epoch: 0
 izar_epoch: 10
 izar_cap_eth: 192
 own_blocks: true
+orphan_old_parents: true
 proposal_share: 0.25
 builder_share: 0.5
 listed_builders: 1

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -28,4 +29,32 @@ func TestBroadcastListsEachValidatorOnce(t *testing.T) {
 	s.script("pool broadcast exits.json --yes --beacon "+node, "exits.#=1", "exits.0.state=sent")
 	s.must(manifest.Save("exits.json", []deposits.Exit{void, void}))
 	s.script("pool broadcast exits.json --yes --beacon "+node, "exits.#=1", "exits.0.state=refused", "error.code=incomplete")
+}
+
+func TestAnExitThatAFallbackMayHaveTakenIsNotCalledRefused(t *testing.T) {
+	s := newShell(t)
+	node := func(isSyncing bool, answer http.HandlerFunc) string {
+		return " --beacon " + s.proxy(func(w http.ResponseWriter, r *http.Request) bool {
+			switch {
+			case isSyncing && strings.HasSuffix(r.URL.Path, "/node/syncing"):
+				_, _ = io.WriteString(w, `{"data": {"head_slot": "0", "sync_distance": "9999", "is_syncing": true}}`)
+			case r.Method == http.MethodPost && strings.HasSuffix(r.URL.Path, "/voluntary_exits"):
+				answer(w, r)
+			default:
+				return false
+			}
+			return true
+		})
+	}
+	with := func(status int) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }
+	}
+	late := node(true, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+	s.must(manifest.Save("exits.json", []deposits.Exit{{Signature: tbls.Signature{1}}}))
+	for _, status := range []int{http.StatusTooManyRequests, http.StatusBadRequest} {
+		line := "pool broadcast exits.json --yes" + node(false, with(status))
+		s.script(line+node(false, with(http.StatusOK)), "exits.0.state=unknown", "error.code=incomplete")
+		s.script(line+late, "exits.0.state=unknown", "error.code=incomplete")
+		s.script(line+node(false, with(http.StatusBadRequest)), "exits.0.state=refused", "error.code=incomplete")
+	}
 }

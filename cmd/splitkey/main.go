@@ -8,7 +8,6 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tpm"
-	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
 func main() {
@@ -24,7 +23,7 @@ To join a pool that has sent you a link:  splitkey join LINK --dir operator --be
 	root.AddCommand(joinCommand(o), initCommand(o), serveCommand(o), runCommand(o), reloadCommand(o),
 		restartCommand(o), statusCommand(o), doctorCommand(o),
 		recordCommand(o), chainSpecCommand(o), slashingCommand(o), backupCommand(o), restoreCommand(o), vouchCommand(o), poolCommand(),
-		passwordCommand(o), validatorsCommand(o), verifyCommand(), cli.VersionCommand("keeper "+keeper.Protocol))
+		passwordCommand(o), validatorsCommand(o), verifyCommand(), versionCommand())
 	cli.ReadFlagsAsTyped(root)
 	return root
 }

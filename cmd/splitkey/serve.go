@@ -161,6 +161,11 @@ func (o *options) stopServing(cmd *cobra.Command, name string) error {
 		return fmt.Errorf("no pool called %q is served; `splitkey serve` lists those that are", name)
 	}
 	fs, err := disk.OS(o.path(operator.PoolsDir))
+	// Shares may still need an earlier pool of that name.
+	if earlier, none := manifest.LoadPoolDefinition(o.path(filepath.Join(operator.PoolsDir, file+logkeeper.StoppedSuffix))); err == nil && none == nil {
+		id := earlier.ID()
+		err = fs.Rename(file+logkeeper.StoppedSuffix, fmt.Sprintf("%x.json%s", id[:], logkeeper.StoppedSuffix))
+	}
 	if err == nil {
 		err = errors.Join(fs.Rename(file, file+logkeeper.StoppedSuffix), fs.SyncDir())
 	}

@@ -17,30 +17,30 @@ func flagName(key string) string { return strings.ReplaceAll(key, "_", "-") }
 
 func variableName(key string) string { return "SPLITKEY_" + strings.ToUpper(key) }
 
-// flagValues keeps a flag's values as text. The configuration's decoder parses them later.
+// flagValues keeps a flag's values as text. The configuration's decoder checks them at once, and applies them later.
 type flagValues struct {
-	form   operator.Form
-	values []string
+	setting operator.Setting
+	values  []string
 }
 
 func (f *flagValues) String() string { return strings.Join(f.values, ",") }
 
 func (f *flagValues) Set(value string) error {
-	if !f.form.Several() {
+	if !f.Several() {
 		f.values = nil
 	}
 	f.values = append(f.values, value)
-	return nil
+	return new(operator.Config).Apply(operator.Override{Setting: f.setting, Source: "--" + flagName(f.setting.Key), Values: f.values})
 }
 
-func (f *flagValues) Several() bool { return f.form.Several() }
+func (f *flagValues) Several() bool { return f.setting.Form.Several() }
 
-func (f *flagValues) Type() string { return string(f.form) }
+func (f *flagValues) Type() string { return string(f.setting.Form) }
 
 // settingFlags gives a command a flag for each setting.
 func settingFlags(cmd *cobra.Command) {
 	for _, s := range operator.Settings {
-		cmd.Flags().Var(&flagValues{form: s.Form}, flagName(s.Key), s.Help)
+		cmd.Flags().Var(&flagValues{setting: s}, flagName(s.Key), s.Help)
 	}
 }
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -56,6 +59,8 @@ and a problem that does not pass by itself.`,
 	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")
 	validator := cmd.Flags().String("validator", "",
 		"show the timelines of the duties of the validator with this `INDEX`")
+	cli.Check(cmd, "slot", numberOrEmpty(slot))
+	cli.Check(cmd, "validator", numberOrEmpty(validator))
 	cmd.MarkFlagsMutuallyExclusive("can-stop", "alive", "slot")
 	cmd.MarkFlagsMutuallyExclusive("can-stop", "alive", "validator")
 	cmd.RunE = o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
@@ -91,6 +96,18 @@ and a problem that does not pass by itself.`,
 		return cli.Unhealthy.Wrap(checkHealth(overview))
 	})
 	return cmd
+}
+
+// numberOrEmpty is a test for cli.Check. It leaves a number in plain digits.
+func numberOrEmpty(text *string) func() error {
+	return func() error {
+		if *text == "" {
+			return nil
+		}
+		number, err := typed.Number(*text, math.MaxUint64)
+		*text = strconv.FormatUint(number, 10)
+		return err
+	}
 }
 
 // checkHealth goes by the problems too, since a committee can sign nothing while none of its members fails.

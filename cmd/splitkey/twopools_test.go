@@ -126,3 +126,16 @@ func (s *shell) stopsAgainLate(key tbls.PublicKey) {
 		s.Error("a key that another pool has noted has got a history")
 	}
 }
+
+func TestAStopKeepsTheDefinitionOfAnEarlierPoolOfThatName(t *testing.T) {
+	s := newShell(t)
+	for _, pool := range []string{"p", "q"} {
+		s.ok(s.initPool(pool), "")
+		s.ok("serve --dir f1 "+pool+"/definition.json", "now serves")
+		s.ok("serve --dir f1 --stop tidewell", "now refused")
+	}
+	files, err := filepath.Glob("f1/pools/*.json.stopped")
+	if err != nil || len(files) != 2 || s.read(files[0]) == s.read(files[1]) {
+		t.Errorf("the stopped pools are %v: %v", files, err)
+	}
+}

@@ -172,3 +172,10 @@ func TestDoctorCallsNoSizeGoodThatDidNotReachTheNode(t *testing.T) {
 		s.ok("doctor --quick --dir a", "did not get through")
 	}
 }
+
+func TestABadValueOfAFlagIsARefusedCommandLine(t *testing.T) {
+	s := newShell(t)
+	for _, line := range []string{"status --slot 0x10", "status --validator -1", "run --pool-log-mib 0x10", "run --log-level loud"} {
+		s.script(line, "error.code=usage")
+	}
+}

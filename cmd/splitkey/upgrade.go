@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -38,15 +39,25 @@ func (o *options) checkUpgrade(cmd *cobra.Command, client *monitor.Client, runni
 	return operator.CheckUpgrade(cmd.Context(), o.dir, config, unlockByFile(cmd, o.namedPasswordFile()), running, held)
 }
 
-// checkInPlaceOf reads a worker's flags and environment as this program's `splitkey run` will.
-func (o *options) checkInPlaceOf(cmd *cobra.Command, worker *keeper.Process, running monitor.Status) error {
-	var theirs options
-	run, flags, err := commandWith(&theirs).Find(worker.Args)
+// runOf reads a worker's flags as this program's `splitkey run` will. It returns no command if `devnet` has started
+// that worker, since the next one is then not this program.
+func runOf(worker *keeper.Process, theirs *options) (*cobra.Command, error) {
+	run, flags, err := commandWith(theirs).Find(worker.Args)
 	if err != nil {
-		return nil //nolint:nilerr // `devnet` has started it, and so the next one is not this program
+		return nil, nil //nolint:nilerr,nilnil // see above
 	}
 	if err := run.ParseFlags(flags); err != nil {
-		return fmt.Errorf("this program refuses the flags of the running `splitkey run`: %w", err)
+		return nil, fmt.Errorf("this program refuses the flags of the running `splitkey run`: %w", err)
+	}
+	return run, nil
+}
+
+// checkInPlaceOf goes by a worker's flags and environment.
+func (o *options) checkInPlaceOf(cmd *cobra.Command, worker *keeper.Process, running monitor.Status) error {
+	var theirs options
+	run, err := runOf(worker, &theirs)
+	if err := cmp.Or(err, worker.CheckKeeper()); err != nil || run == nil {
+		return err
 	}
 	config, err := operator.LoadConfig(o.path(operator.ConfigFile), overridesIn(run, worker.Getenv)...)
 	if err != nil {
@@ -61,6 +72,47 @@ func (o *options) checkInPlaceOf(cmd *cobra.Command, worker *keeper.Process, run
 		return fmt.Errorf("%w; if its file has changed since the start, give --password-file", err)
 	}
 	return err
+}
+
+// versionCommand is all that a worker runs of the next program before it stops, and it stays if that fails.
+// So the check is made there too: `splitkey restart` may come from an old program, as from a container's image.
+func versionCommand() *cobra.Command {
+	cmd := cli.VersionCommand("keeper " + keeper.Protocol)
+	show := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if worker := keeper.AskingWorker(); worker != nil && !worker.RunsThisProgram() {
+			if err := checkAsSuccessor(cmd.Context(), worker); err != nil {
+				return err
+			}
+		}
+		return show(cmd, args)
+	}
+	return cmd
+}
+
+// checkAsSuccessor runs in the worker's own environment and working folder. It has no time to open a large vault.
+func checkAsSuccessor(ctx context.Context, worker *keeper.Process) error {
+	var theirs options
+	run, err := runOf(worker, &theirs)
+	if err := cmp.Or(err, worker.CheckKeeper()); err != nil || run == nil {
+		return err
+	}
+	config, err := theirs.config(run)
+	if err != nil {
+		return err
+	}
+	client, err := operator.Find(theirs.dir)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	running, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	noVault := func(string) (vault.Password, error) { return vault.Password{}, operator.ErrVaultUnchecked }
+	return operator.CheckUpgrade(ctx, theirs.dir, config, noVault, running, worker.Ports())
 }
 
 // unlockByFile neither asks nor waits for a pipe: the keeper has the password, so a restart takes none.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -11,12 +12,17 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
@@ -117,4 +123,86 @@ func TestAnUpgradeGoesByTheWorkersPasswordAndNotTheShells(t *testing.T) {
 	s.write("a/config.yaml", fmt.Sprintln("listen:", listener.Addr())+fmt.Sprintln("beacon:", s.beacon))
 	s.poseAsOldWorker("--password-file password", "", held)
 	s.fails("restart --dir a", workerWasAsked)
+}
+
+// besideOldWorker returns a shell whose folder "a" has sound settings, and a worker that has these flags.
+func besideOldWorker(t *testing.T, flags string) *shell {
+	s := newShellWithSlots(t, 12*time.Second)
+	s.newOperator("a")
+	t.Setenv(cli.PasswordVariable, "")
+	s.answerAsOldWorker()
+	listener := testpool.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	held := testpool.Must(listener.File())
+	t.Cleanup(func() { s.must(held.Close()); s.must(listener.Close()) })
+	s.write("a/config.yaml", fmt.Sprintln("listen:", listener.Addr())+fmt.Sprintln("beacon:", s.beacon))
+	s.poseAsOldWorker(flags, "", held)
+	return s
+}
+
+func TestTheNextProgramChecksItselfForAWorker(t *testing.T) {
+	for flags, want := range map[string]string{"": "<nil>", "--deadline 40s": "slots last only 12s", "--former-flag": "refuses the flags"} {
+		t.Run(flags, func(t *testing.T) {
+			besideOldWorker(t, "--dir a "+flags)
+			worker := testpool.Must(keeper.FindWorker(filepath.Dir(workersPID)))
+			if err := checkAsSuccessor(t.Context(), worker); !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("got %v, want %s", err, want)
+			}
+		})
+	}
+}
+
+func TestAnUpgradeIsRefusedUnderAPausedKeeper(t *testing.T) {
+	s := besideOldWorker(t, "")
+	s.write("run", "echo $$; read end\n")
+	parent := exec.CommandContext(s.Context(), "sh", "-c", "_SPLITKEY_KEEPER=1 sh run; true")
+	testpool.Must(parent.StdinPipe())
+	output := testpool.Must(parent.StdoutPipe())
+	s.must(parent.Start())
+	s.Cleanup(func() { _ = parent.Wait() })
+	s.write(workersPID, testpool.Must(bufio.NewReader(output).ReadString('\n')))
+	s.must(parent.Process.Signal(syscall.SIGSTOP))
+	testpool.Must(syscall.Wait4(parent.Process.Pid, nil, syscall.WUNTRACED, nil))
+	s.fails("restart --dir a", "the keeper is paused")
+}
+
+func TestAnUpgradeWithNoProcIsCheckedByTheWorkersFlags(t *testing.T) {
+	known.Bug(t, "M1840", workerWasAsked)
+	s := besideOldWorker(t, "--deadline 40s")
+	s.must(os.Remove(workersPID))
+	s.fails("restart --dir a", "slots last only 12s")
+}
+
+func TestAnUpgradeWithNoPasswordFileIsRefusedForADamagedVault(t *testing.T) {
+	known.Bug(t, "M1840", workerWasAsked)
+	s := besideOldWorker(t, "")
+	s.must(os.Truncate("a/keys.vault", 8192))
+	s.fails("restart --dir a", "it is damaged")
+}
+
+func TestARestartIsRefusedForAnotherProgramsSocketOnItsOwnPort(t *testing.T) {
+	s := besideOldWorker(t, "")
+	sound := s.read("a/config.yaml")
+	_, port, _ := strings.Cut(strings.Fields(sound)[1], ":")
+	stream, datagrams := testpool.Must(net.Listen("tcp", "127.0.0.2:"+port)), testpool.Must(net.ListenPacket("udp", "127.0.0.3:"+port))
+	t.Cleanup(func() { s.must(stream.Close()); s.must(datagrams.Close()) })
+	for host, want := range map[string]string{
+		"127.0.0.1": workerWasAsked, "127.0.0.4": workerWasAsked,
+		"127.0.0.2": "another program has", "127.0.0.3": "another program has", "0.0.0.0": "another program has",
+	} {
+		s.write("a/config.yaml", strings.Replace(sound, "127.0.0.1", host, 1))
+		s.fails("restart --dir a", want)
+	}
+	s.write("a/config.yaml", sound+"status_listen: localhost:"+port)
+	s.fails("restart --dir a", "the same port")
+}
+
+func TestAnUpgradeIsRefusedOnceASharesDefinitionIsGone(t *testing.T) {
+	s := besideOldWorker(t, "--password-file password")
+	db := testpool.Must(operator.OpenShareDB("a", testpool.Must(vault.ReadPassword("password", "password"))))
+	s.must(db.Update(func(c *sharedb.Contents) bool {
+		held := sharedb.CertifiedShare{Share: testpool.Must(tbls.GenerateKey(rand.Reader))}
+		c.Validators[held.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}}
+		return true
+	}))
+	s.fails("restart --dir a", "whose definition is gone")
 }

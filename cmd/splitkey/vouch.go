@@ -16,6 +16,7 @@ After every start an operator assumes that its disk may be old. For that epoch i
 a plan that is on the disk, or that 2f+1 other members confirm. While the chain does not
 finalise, it also waits for 2f+1 other members to report the chain's source. Vouching has it
 go by its disk alone: by the highest source that the disk shows as signed or confirmed.
+It still writes no plan for the epoch of its start.
 It then also signs before other members have confirmed the pool's log, which tells if a validator has left.
 Do it only if no part of this folder, keys.vault least of all, was ever restored from a backup
 or a snapshot, emptied, or used by a second process. Waiting costs some rewards; being wrong
@@ -61,8 +62,8 @@ func vouchCommand(o *options) *cobra.Command {
 				return err
 			}
 			cli.Return(cmd, vouchResult{Vouched: true})
-			cmd.Println("Vouched. The operator now plans by its disk alone. " +
-				"`splitkey status` shows whether they have one now.")
+			cmd.Println("Vouched. The operator now plans by its disk alone, from the epoch after its start. " +
+				"`splitkey status` shows whether its validators have a plan.")
 			return nil
 		}),
 	}

@@ -9,6 +9,7 @@ slots_per_epoch: 4
 deadline_ms: 1500
 block_kb: 4
 own_blocks: true
+orphan_old_parents: true
 proposal_share: 0.5
 builder_share: 0.67
 empty_share: 0.1

@@ -8,6 +8,6 @@
 
 **Fix.** A history notes up to which epoch it only assumes. A merge takes those epochs from the other copy.
 
-**Cost.** An optional field in `customers.cbor`. A folder that has seen no copy still reports no customers, so the manual now copies the file.
+**Cost.** A note in `customers.cbor`, stored as [L1511](L1511.md) says. A folder that has seen no copy still reports no customers, so the manual now copies the file.
 
 **Test.** `TestASaleInACopyThatNeverKnewTheSellerKeepsItsEpochs`.

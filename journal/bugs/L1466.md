@@ -8,6 +8,8 @@
 
 **Fix.** The customers' file notes such a sale. Until the recipient changes, the payouts charge its fees to the seller. Without that note a sale looks just like a change of name, so a check at the second command could only have asked about every renamed customer.
 
-**Cost.** An optional field in `customers.cbor`. A command of v0.3.0 that changes the customers drops it.
+**Cost.** A note in `customers.cbor`, stored as [L1511](L1511.md) says.
+
+**Since.** The rule of [L1802](L1802.md) has replaced the note of an awaited recipient. The payouts now ask whose the account is.
 
 **Test.** `TestABuyerWhoseRecipientIsOrderedLateIsNotChargedTheSellersFees`.

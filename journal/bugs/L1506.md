@@ -8,6 +8,8 @@
 
 **Fix.** Each sale that comes with a recipient awaits it.
 
-**Cost.** 32 bytes in `customers.cbor` for each such sale.
+**Cost.** A note in `customers.cbor` for each such sale.
+
+**Since.** The rule of [L1802](L1802.md) has replaced the note of an awaited recipient. The payouts now ask whose the account is.
 
 **Test.** `TestABuyerThatIsDatedBeforeItsRecipientIsNotChargedTheSellersFees`.

@@ -12,6 +12,8 @@
 
 **What is left.** A reorg really can leave a transaction short of gas, or put two records in the wrong order, and the tests of reorgs demand that the command then pays again. A lying only node can give, answer for answer, what an honest one gives after such a reorg. Nothing that an execution node says is signed, so no rule of ours tells the two apart. It would take a light client of the beacon chain.
 
+**An attempt that failed.** We let no failed receipt buy a nonce. The marked test then passed, as did 24 more of the wallet's 26. `TestRecordsLandThoughAReorgMakesThemTheirLanesFirst` failed: after an honest reorg, no record landed. And the payment only moves to the repeat. That must send again after such a reorg, and a liar that also hides the record shows it the same answers. The attempt was taken out.
+
 **Cost.** One request to each fallback after a failed receipt, and two before a void record is sent again. A fallback on another branch ends such a command after five minutes, with both nodes' names.
 
 **Test.** `TestAFalseReceiptCostsNoSecondPayment`, `TestAFallbackOverrulesAForgedLackOfGas` and `TestAVoidRecordIsPaidForAgainOnlyIfNoNodeDisputesTheLog`. Expected to fail: `TestAnOnlyNodeThatForgesALackOfGasCostsNoSecondPayment`.

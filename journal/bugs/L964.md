@@ -1,6 +1,6 @@
 # L964: a copy of a running operator's vault is damaged if a save falls between its size and its opening
 
-**Status.** Narrowed, and open for a save that writes a new and longer file.
+**Status.** Narrowed, and open for several saves of which a later one writes a new file.
 
 **Found by.** The author of the fix for [L567](L567.md), as what that fix leaves.
 
@@ -10,10 +10,12 @@
 
 **Fix.** `splitkey restore` takes any backup for an old one. So it now takes such a copy as the state before the save, and says so. At first, a save that erased a share took the up to 125 others of its page past the cut. Each share now keeps a spare in the page where it first lay, which no saved state needs, so a torn write of it harms nothing.
 
-**What is left.** A file that is written whole has a single change, so a cut copy of it has nothing. A rewrite shortens the file as a rule, but not after a large batch, or on a file system with no leases.
+A file that is written whole had a single change, so a cut copy of it had nothing. A save that would so make the file longer now writes two: the state before it, less the secrets that it erases, and its own. A first draft did so for every rewrite, which would have cut copies that are whole today. The format is the same: v0.3.0's code opened such files as tidy, with and without a dropped leanXMSS key, and appended to them.
+
+**What is left.** A cut copy needs `splitkey restore`, since it must not start as an earlier state. It has nothing if saves have made the file longer than the copier's size, and a later one has written it anew. To keep every earlier size would mean never to compact the file, nor to erase a leanXMSS key.
 
 **What failed.** We ended the file in 64 blank pages, so that its size ran ahead of its changes. The marked test passed. But no amount of room covers every save, seven other tests of the vault and the share database failed, and one of the commands' hung. One of the seven showed real harm: a power cut left a vault that counted as damaged.
 
-**Cost.** An erasure writes up to one more page for each share. v0.3.0 takes a vault with spares for an interrupted one, and rewrites it.
+**Cost.** An erasure writes up to one more page for each share. v0.3.0 takes a vault with spares for an interrupted one, and rewrites it. A rewrite that grows seals the vault twice.
 
-**Test.** `TestACopyThatEndsBeforeASaveIsRestored`, `TestACopyWhoseSizeWasTakenBeforeAppendsLacksOnlyWhatTheyErased`. Expected to fail: `TestACopyWhoseSizeWasTakenBeforeASaveIsWhole`, `TestACopyWhoseSizeWasTakenBeforeALongerRewriteHasItsSecrets`.
+**Test.** `TestACopyThatEndsWithinALongerRewriteIsSalvaged`, `TestACopyThatWasSizedBeforeARewriteOfNoMoreIsWhole`, `TestACopyThatEndsBeforeASaveIsRestored`, `TestACopyWhoseSizeWasTakenBeforeAppendsLacksOnlyWhatTheyErased`. Expected to fail: `TestACopyWhoseSizeWasTakenBeforeASaveIsWhole`, `TestACopyWhoseSizeWasTakenBeforeALongerRewriteHasItsSecrets`.

@@ -11,6 +11,6 @@ v0.3.0 tells nobody its flags, its environment or its ports, so the command read
 
 **Cost.** An upgrade's restart opens the vault once more, and asks the nodes, for five seconds at most. It refuses if the password file has changed since the start, or if only the worker's surroundings reach the nodes, as by its own `SSL_CERT_FILE`.
 
-**What is left.** With no /proc, the command goes by config.yaml and its own environment. With no password file, as after a typed password, it opens neither the vault nor the slashing store. It says so in both cases. It does not ask whether a keeper of v0.3.0 is paused.
+**What was left.** [M1842](M1842.md) and [M1846](M1846.md) are fixed, and [M1840](M1840.md) is open.
 
 **Test.** `TestAnUpgradeIsCheckedByTheNewProgramsRules`.

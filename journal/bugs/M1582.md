@@ -1,6 +1,6 @@
 # M1582: a halt of any key ends the lease of every member with no execution node
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed.
 
 Case: strangers-halt-ends-every-lease
 
@@ -10,7 +10,11 @@ Case: strangers-halt-ends-every-lease
 
 **Cause.** A witness says only whether the opening may halt a key of the caller. It counts every halted key, since a halt means that the log may not name all holders.
 
-**The fix that we refused.** A witness could count only the keys in which its log gives the caller a seat. A holder that the log does not name would then be stopped only by its own record of lost or dropped entries. We have not shown that this is enough, and an error there is a slashing.
-A safe fix has the witness name the halted keys, and the member compare them with its vault. That changes a format, and there was no time for it.
+**Fix.** A witness counts only the keys in which its log has ever given the caller a seat. The member takes a word only for an opening at the end of its own old log, so both go by the same seats.
+It takes none if its vault has a share that this log does not show as its own. So each share is covered by one of the two. The model's control is `trustsSeats`. In the case, none of 4 healthy keys now stops (one run).
 
-**Test.** Marked as expected to fail: `TestAHaltOfAnotherCommitteesKeyEndsNoLease`.
+We had first refused to go by seats, since only the member's files of lost and dropped entries would have stopped an unnamed holder. To have the witness name the halted keys would have changed a format.
+
+**Cost.** Once it hears of an opening that it has not read as final, a member goes through its vault at each hearing.
+
+**Tests.** `TestAHaltOfAnotherCommitteesKeyEndsNoLease` and `TestAnyOpeningEndsTheLeaseOfAShareThatOnlyTheVaultShows`.

@@ -5,7 +5,7 @@
 **Found by** a developer.
 
 **How it shows.** A former guardian sends an opening with an end that no log has. If its lineage could be that of another log, readers take no later opening.
-The validators sign on, but upgraded members sign no exit, and only fellows or a vouch clear a restart.
+Since [S1300](S1300.md) that record also ends each lease, so upgraded members sign nothing more.
 
 **Cause.** A reader minded each lineage that had its own guardian anywhere, and after a takeover it minded all.
 
@@ -15,7 +15,7 @@ The validators sign on, but upgraded members sign no exit, and only fellows or a
 **What is left, and why.** The signer of a takeover may have gone on with the dropped branch, with witnesses that the reader never knew. It can make those up alone, so the same record is false in one world and true in another.
 `TestSomeFalseOpeningsAreTrueOnesOfALogThatTheReaderCannotRuleOut` builds that record. A reader that passes over it can take a second opening, which is [S170](S170.md): the control `trustsOwnBranch`.
 
-[X1301](X1301.md) was a way round the fix, and is fixed. The same record keeps [S1300](S1300.md) open.
+[X1301](X1301.md) was a way round the fix, and is fixed.
 
 **Cost.** None. A reader on v0.3.0 stays barred until it upgrades.
 

@@ -22,6 +22,8 @@
 The head must therefore be busy since the epoch before the start, with an eighth of an epoch's blocks to spare. By the binomial distribution, a given head of a fork with a third of the stake has that under 1 time in 1,500. That cured the test, but it added to the odds that a restored member signs for a key that has moved. No duty is worth that.
 
 **No other rule does better while the new members are silent.** Take a second run, in which finality went on without the former members, on another fork. They had handed over, and are restored. Their nodes show the fork that was left, with the same blocks as in the first run. Each then has the same disk and hears the same, so a rule that signs in the first run signs in the second, where today's does not.
-The word of 2f + 1 new members could tell the runs apart. [M942](M942.md) says what that takes. It was not built.
+The word of 2f + 1 new members could tell the runs apart where those have kept running, as in the marked test. [M942](M942.md) says what that takes. It was not built.
+
+**No rule can close the bug.** In a refresh the new members are the former ones, so there is nobody else to ask. `TestRebootsWithoutFinalityLookLikeRestoresPastAHandover` in `model/startcheck` plays both runs for a refresh. Each member has the same disk, memory and view in both. Any pass that ends the stop in the first lets the old shares sign over the new ones' watermark in the second.
 
 **Tests.** `TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn` is marked. `TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue` has the fix, and `TestASwitchThatOnlySeemsOverdueClearsNoRestoredMember` what any other must keep.

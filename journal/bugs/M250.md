@@ -21,5 +21,7 @@ The same events lose nothing under BLS, or if others propose half of the blocks.
 
 **Why the rest is not.** In `model/chainlog`, a view from an old head or a sparse one slashes: the controls `oldHead` and `sparseHead`. The rule on blocks keeps a member from trusting a fork that finality has left. A chain that has stopped looks the same to it. A clearing for blocks alone would not help either: a pool with most of the blocks has most of the stake, so nothing finalises without its votes, and two members with no store cannot vote without finality. No pool proposes so many of a public network's blocks.
 
+**No rule can close the bug,** even for intact disks. `TestRebootsWithoutFinalityLookLikeRestoresPastAHandover` in `model/startcheck` plays two runs. In the first, the members reboot on a chain that is too sparse for a view. In the second, a refresh became final on a fork that their nodes lack, they handed over, and all are restored. Each has the same disk and memory in both, and hears the same. Any pass that starts the first chain lets the old shares sign over the new ones' watermark in the second. Only a person can tell them apart, which is the vouch. The gap in the blocks that leads there is [M1160](M1160.md), which has a proof of its own.
+
 **Tests.** Marked as expected to fail: `TestMembersThatRestartWhileIzarsChainLacksTheirBlocksAreCleared` (`internal/lab/virtual`), which is the scenario as it first failed.
 `scenarios/faults/all-duties-across-izar.yaml` has the same events with `proposal_share: 0.5`, and passes. `TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped` plays the table's second row.

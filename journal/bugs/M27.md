@@ -21,6 +21,19 @@ The 0.4 s between, in which the marked test lies, are the margins for a member's
 **Tried.** A shortest turn of 2 hops and 40 ms, in place of 2.25 hops and 80 ms, passes the marked test and breaks no other of the engine.
 But it costs blocks with no faulty member. In 36 such runs, with up to 40, 80 or 120 ms of jitter on each frame, 20 honest first leaders were deposed and 4 blocks were lost. Today none is. So it was left out.
 
-**Lead.** Not tried: remember a leader whose turn ran out, and pass it over next time, as one that was caught lying is. An honest leader on a cold link must not get that mark for long. It would not save the first block, which is the marked test's.
+**Tried: margins from measured jitter.** The shortest turn was 2 hops, 40 ms and twice the spread of a quorum's last three round trips, and never more than today's. That passes the marked test, and bears steady jitter. But no measurement shows the jitter that begins with the blocks themselves.
+Each figure is of 6 runs, with 13 members, round trips of 200 ms and a build of 2.2 s:
+
+| Jitter on each frame | Faulty members | Today | With the attempt |
+|---|---|---|---|
+| up to 40, 80 or 120 ms, throughout | none | no leader deposed | no leader deposed |
+| up to 40 or 80 ms, from the build's end | none | no leader deposed | 6 honest first leaders deposed, no block lost |
+| up to 120 ms, from then | none | 6 deposed, no block lost | the same |
+| up to 40 ms, from then | leaders 2 to 5 stall | no block lost | **6 blocks lost** |
+| up to 80 ms, from then | leaders 2 to 5 stall | 6 blocks lost | the same |
+
+So it saves blocks on perfect links, and loses others beside as many liars on links with a little jitter. It was left out.
+
+**Not built:** remember a leader whose turn ran out, and pass it over next time, as one that was caught lying is. An honest leader on a cold link must not get that mark for long. It would not save the first block, which is the marked test's.
 
 **Tests.** Marked as expected to fail: `TestFourStallingLeadersLeaveTheFifthItsTimeAfterALongBuild` (`internal/core/engine`).

@@ -1,6 +1,6 @@
 # M942: an unproven start beside a dead member, while a justified switch is due, stops the key until its handover
 
-**Status.** Fixed for a start that the keeper proves. Open for any other, which no rule among the former members can cure.
+**Status.** Fixed for a start that the keeper proves. Open for any other, for which no rule is both safe and a whole cure.
 
 **Found by.** A reading of the journal, which had it as an accepted cost.
 
@@ -9,9 +9,10 @@
 **Cause.** The member's view shows the switch, so it is not cleared, and only two others plan. We had first blamed signing limits that the other two store too early. Their logs show that they store none.
 
 **Fix.** A proven start [keeps its pass](../decisions/kept-pass.md). After a reboot, the former members see just what they would see had this one and the dead one handed over beside a liar, and had this one been restored. `TestARebootAtADueSwitchLooksLikeARestorePastItsHandover` in `model/startcheck` plays both runs: any pass that saves the epoch in the first slashes in the second.
+Its move is a refresh, so the new members are the former ones, and there is nobody else to ask.
 A smaller margin before the epoch's end would only move the moment.
 
-**What is left to try** is the new members' word. 2f + 1 of them, each running since before the switch was due, would say during an epoch that they have never voted, and will not in this one. The former members would then sign in that epoch.
+**What could narrow it** is the new members' word, where the dead member has no new seat, as in the marked test. 2f + 1 of them, each running since before the switch was due, would say during an epoch that they have never voted, and will not in this one. The former members would then sign in that epoch.
 That alone can slash. A certificate may exist all the same, and a later vote over its watermark can surround theirs. So each new member must also take their source as its lowest. That adds a step to every epoch of such a move, and joins the proofs of two generations. It was neither modelled nor built.
 
 **Test.** `TestAWorkerThatIsBackLateAtAHandoverCostsNoEpoch` passes. `TestALateRestartAtAHandoverCostsNoEpoch` is expected to fail.

@@ -12,7 +12,7 @@ Case: moved-operators-are-lost-to-the-pool
 
 **Fix.** Once over half of the lane's addresses are stale, a command that deals shares adds a [memo](P1422.md) with four present records. The finding `silent` names the remedy for the rest: one present record for `pool add`.
 
-**What is left, and why.** Take one run in which all four move, and one in which they die. No process of the pool runs meanwhile, so its folders are the same in both. Nobody who knows of the moves can pay for a transaction, so the lane is the same. Each address that the pool knows is silent. So it can do nothing in the first run that it would not do in the second. That takes a funded account at an operator, or a service that is always there. A name in the DNS is such a service, and a record can have one.
+**What is left, and why.** Take one run in which all four move, and one in which they die. No process of the pool runs meanwhile, so its folders are the same in both. Nobody who knows of the moves can pay for a transaction, so the lane is the same. Each address that the pool knows is silent. So it can do nothing in the first run that it would not do in the second. Their duties show that they live, and not where. Graffiti could, but all four can move between two of their blocks. That takes a funded account at an operator, or a service that is always there. A name in the DNS is such a service, and a record can have one.
 
 **Cost.** One more transaction for such a command. From then on, each dealing command reads the log's bodies once more.
 

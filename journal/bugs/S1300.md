@@ -1,6 +1,6 @@
 # S1300: holders take a true opening for the false one of a named or former guardian
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed.
 
 Case: none; only a test in virtual time has shown it
 
@@ -11,8 +11,10 @@ A guardian that has signed a takeover, and migrates the dropped branch after it 
 
 **Cause.** Such a guardian can make that very record up alone, which is [X941](X941.md) and [M162](M162.md). `TestSomeFalseOpeningsAreTrueOnesOfALogThatTheReaderCannotRuleOut` builds it. The holders must stop for both or for neither.
 
-**The fix that we refused.** Any opening that a member cannot explain could end its lease. Then one such guardian, with no fault and no helper, stops every validator for good, in a pool whose members sign no exit either. That loses more than it saves.
+**Fix.** Each opening that may count by another copy of the old log ends the lease. The test of credibility is gone. The model's control is `picksOpenings`.
+We had first refused this for its cost. A second reader pointed out that this left a slashing open for the sake of duties.
 
-**A second reader,** on paper: the two records do look alike. But that shows a choice, and no impossibility. To stop for both is safe, so this leaves a slashing open for the sake of duties.
+**Cost.** One such guardian, with no fault and no helper, now stops every validator of an unmigrated pool for good. Before, it could only bar the migration. The stake can still leave by a withdrawal request.
+A pool that follows the upgrade's steps has no such record on its lane, and signs throughout.
 
-**Tests.** Marked as expected to fail: `TestAnOpeningByAGuardianWhoseConfirmationWeMissedEndsTheLease`. `TestAGuardianThatNeverTookOverEndsNoLease` is its twin, and passes.
+**Tests.** `TestAnOpeningByAGuardianWhoseConfirmationWeMissedEndsTheLease`. Its twin, `TestAGuardianThatNeverTookOverEndsNoLease`, is now marked as X941.

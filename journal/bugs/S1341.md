@@ -8,6 +8,16 @@
 
 **Cause.** Their disks, nodes and linked peers are just as if no second import had begun.
 
-**Why no fix is possible.** They must sign where there is none, since their check has passed. To demand a fresh reading for each vote would only shorten the gap, and would stop imported keys whenever the nodes are down. The votes from before the second import conflict with that history anyway. The command [fails until they have stopped](S128.md).
+**The attempt that failed.** We let an imported key plan only if its member had read the lane in this epoch or the last. Each figure is one run of whole operators in virtual time.
+
+| | Without the rule | With it |
+|---|---|---|
+| The marked test | fails | fails, with a vote in the same epoch |
+| Votes in the 8 epochs after a second import's switch, with all execution nodes stuck just before it | 8 | 1 |
+| Votes in 10 epochs, with no second import, and two members' execution nodes down | 10 | 1 |
+
+One vote is enough to slash, and the rule stops healthy keys. So we took it out.
+
+**Why no fix is possible.** A member signs after its last reading, however fresh, and the switch can land in between. Until it reads again, it is in the same state as with no second import, and must sign there. The votes from before the second import conflict with that history anyway. The command [fails until they have stopped](S128.md).
 
 **Test.** Expected to fail: `TestASecondImportsHistoryHoldsAtMembersWhoseNodesStandBeforeIt`.

@@ -6,6 +6,17 @@
 
 **How it shows.** A member votes, and starts from a disk of the last epoch, with its clock and its node's seven slots behind. It owns that epoch again.
 
-**Why no fix is possible.** Its disk and every clock are as they were at a true start seven slots earlier. Only peers could tell, and they may have gone back alike. A lone member makes no quorum at the wrong time.
+**Proof that no fix exists.** Take any rules. A, B and C are honest, and L is the fourth member.
+
+- *Run 1.* C is dead. A, B and L start in slot 48, and all clocks are right. One member is faulty, so promise 3 has them sign in some slot n. Their nodes name the head X.
+- *Run 2* is run 1, but the nodes name Y in slot n. They sign Y.
+- *Run 3* begins as run 1. Then A and B go back to their disks of slot 48, and their clocks and nodes go back there too. L lies: it acts as in run 2. C is cut off.
+
+Each input of A and B is then that of run 2: disk, clocks, nodes and peers. So they sign Y, and the key has two votes. A longer wait only moves n. A challenge to the peers gets true answers from a member that is in the same past. To wait for C breaks promise 3 in run 1.
+A TPM shows that the disk is old, but a member with an old disk must sign again too: give runs 1 and 2 old disks.
+
+**In the model,** one such member beside a liar is enough: `allBehind` in `model/keeper` has a double vote after 138,238 states. The model has no consensus, which would make that harder.
+
+**Not built.** A start could wait until 2f peers name its epoch as their present one. That would catch one member of four that has gone back alone, and not run 3. It needs a new message, which v0.3.0 does not answer.
 
 **Test.** Expected to fail: `TestAnOldDiskWhoseClocksAreAllBehindVotesOnce`.

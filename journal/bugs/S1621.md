@@ -1,21 +1,28 @@
 # S1621: members on v0.3.0 pass an import that another member has seen live
 
-**Status.** Open. It is listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed unless 2f + 1 members run v0.3.0 or lie, and `pool import` deals no new key to such a committee. The rest is under the [known issues](../../docs/limits.md#known-issues).
 
-**Found by.** The author of the fix for [S1620](S1620.md), as what that fix leaves. It was not run on real processes.
+**Found by.** The author of the fix for [S1620](S1620.md), as what that fix leaves.
 
-**How it shows.** One member sees the old client, which then pauses. Two members on v0.3.0 pass the key. The fourth has missed the check, and takes their verdicts. Those three sign. A liar can stand in for one of the two, and 2f + 1 such members need nobody else.
+**How it showed.** One member sees the old client, which then pauses. Two members on v0.3.0 pass the key. The fourth has missed the check, and takes their verdicts. Those three sign. A liar can stand in for one of the two, and 2f + 1 such members need nobody else.
 
-**Cause.** v0.3.0 passes a key after any two quiet epochs, and a verdict does not say by which rules it was reached.
+**Cause.** v0.3.0 passes a key after any two quiet epochs, and a verdict did not say by which rules it was reached.
 
-**What was weighed.** None of these was built, for lack of time.
+**Fix.** A pass that this release reaches is *firm*. The vault stores that, so an upgrade alone makes no pass firm: see [C1881](C1881.md). A member that has missed the check takes f + 1 firm verdicts, or 2f + 1 of any kind.
 
-| Rule | Why not |
+An operator's greeting says that its checks are firm. `pool import` refuses a first import if more than f members do not say so: before it orders or claims anything, and again as it deals.
+
+| Other rule | Why not |
 |---|---|
-| Count only verdicts of this release | A member that missed the check could never join peers on v0.3.0 that sign. And a stored pass outlives its member's upgrade |
+| Count only firm verdicts | A member that missed the check could never join peers on v0.3.0 that sign |
+| Go by the sender's release | A stored pass outlives its member's upgrade: the control `trustsUpgraded` |
 | Always take 2f + 1 verdicts | A member that missed the check could not sign beside a dead one |
 | Take 2f + 1 once a peer reports a sighting | One liar could stop the key in that way. And the verdicts may come before the report |
+| Refuse a second import too | It may bring a fuller history to members that sign already. To hold that back can slash |
+| Put the refusal into the log | v0.3.0 obeys only a stop or a later import, and each takes the whole key |
 
-No rule of this release stops 2f + 1 members that run v0.3.0 or lie. `model/chainlog/overrulings.go` shows that case.
+**What is left.** 2f + 1 members that run v0.3.0 or lie make a signature with no code of this release. They can still get a key from v0.3.0's command, by a second import, or by going back to v0.3.0 during the check.
 
-**Test.** `TestAMemberThatHasMissedACheckPutsASightingBeforeOldVerdicts` is expected to fail.
+**Cost.** Two optional fields in a verdict, and one each in the vault and the greeting. A first import waits until all but f members have upgraded. The automatic choice of members does not avoid those on v0.3.0. A dead member can stop a key that v0.3.0 has passed: [C1882](C1882.md).
+
+**Test.** `TestAMemberThatHasMissedACheckPutsASightingBeforeOldVerdicts`, `TestAPassThatV030HasStoredIsNotFirmAfterTheUpgrade`, `TestNoFirstImportIsOrderedToMoreThanFMembersOnV030`, `TestAnOpenImportIsNotDealtToMoreThanFMembersOnV030`, `model/chainlog/hearsay.go`, and the mutants `import-passes-by-few-old-verdicts`, `import-stored-pass-is-firm` and `import-open-is-dealt-to-old-members`. Expected to fail: `TestAnImportThatV030HasDealtToThreeOfItsMembersStaysRefused`, in which frames stand in for v0.3.0.

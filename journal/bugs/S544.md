@@ -1,6 +1,6 @@
 # S544: members that cannot read the opening sign on with a halted key
 
-**Status.** Fixed for upgraded members, but for an opening that a false one looks just like: [S1300](S1300.md), which is open. Holders that stay on v0.2.0 have the cause of [S545](S545.md), which is open too.
+**Status.** Fixed for upgraded members. Holders that stay on v0.2.0 have the cause of [S545](S545.md), which is open.
 
 Case: halted-key-old-members
 
@@ -13,7 +13,7 @@ Case: halted-key-old-members
 **Fix.** Until a member has read the opening, it plans under a lease of two epochs. That runs from a reading of the lane which shows no opening that concerns it: its own, or one by each of f + 1 witnesses.
 An opening passes an idle key only once each lease has ended. [The model](../../model/chainlog/leases.go) has a control for each part.
 
-An opening that a member sees and cannot fold ends its lease too, if it is credible. Its own guardian has signed it or has named its signer in a mandate that the member lacks, or three operators that it knows have signed its end.
+An opening that a member sees and cannot fold ends its lease too: [S1300](S1300.md).
 
 | Option | Verdict |
 |---|---|
@@ -26,9 +26,9 @@ An opening that a member sees and cannot fold ends its lease too, if it is credi
 
 We had first refused the last option for its price, and so left a slashing open for the sake of pools that lack what the upgrade's steps ask for.
 
-A member that no longer serves the pool has no lease, and stops only once its key has lain idle.
+A member with no definition of the pool gets no lease: [S1513](S1513.md).
 
 **Cost.** In an unmigrated pool, a member stops within two epochs if neither it nor f + 1 witnesses on this release can read the lane. So the outage of one node that all share stops such a pool, where v0.3.0 signed on, and [M422](M422.md) now also stops members that upgrade one by one.
-With no node, a halt of one of its keys stops a member's other keys of that pool too. A former guardian and three operators can together stop an unmigrated pool, and so can a guardian whose naming was signed and is not in the log. There are three optional fields.
+With no node, a halt of one of its keys stops a member's other keys of that pool too. Some former or named guardians can stop an unmigrated pool: [S1300](S1300.md). There are three optional fields.
 
 **Tests.** `TestAHaltThatTheMembersCannotReadStopsTheirKey`, `otherwitnesses_test.go`, the two `lease_test.go`, and the mutants `lease-*`. The [drawn upgrades](../evidence/drawn-upgrades.md) change the witnesses, and excuse no such case.

@@ -24,4 +24,4 @@
 
 **Cost.** The file `peers.tokens`, written at most once a second as peers link, and one more frame for each link. A worker that was away writes no plan while it is cut off. Beside a faulty member, a move or a new container costs 90 s of attestations, and a liar that keeps the old token can make each later reboot cost that too. The status names both waits as `peers_unheard`.
 
-**Tests.** `TestAKeeperProvesNoStartAfterACopyThatNoPeerRemembers`, `TestAWorkerThatWasAwayPlansNothingUntilItHasHeardItsPeers`, `TestAfterAnAbsenceAProofWaitsFor2fMembers`, `TestACopyThatAMemberHasNotMetSignsNoVoteWhileTheFirstStampLasts`, and `model/chainlog/failovers.go`, whose four controls have mutants. That model also shows both cases that are left. `TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet` is expected to fail.
+**Tests.** `TestAKeeperProvesNoStartAfterACopyThatNoPeerRemembers`, `TestAWorkerThatWasAwayPlansNothingUntilItHasHeardItsPeers`, `TestAfterAnAbsenceAProofWaitsFor2fMembers`, `TestACopyThatAMemberHasNotMetSignsNoVoteWhileTheFirstStampLasts`, and `model/chainlog/failovers.go`, whose five controls have mutants. That model also shows both cases that are left. `TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet` is expected to fail.

@@ -6,7 +6,9 @@
 
 **Cause.** The command writes only a file. Until a wallet sends that, the chain, the operators and the second folder are just as if it had never run.
 
-**Fix.** None is possible while the command only writes a file. A [memo](P1422.md) in the log would do it. But each request would then cost the pool's ether, and none could be written without the hot key. That was not built.
+**Why there is no fix.** v0.3.0's help promises of this command: "It sends nothing". Take one run in which the first folder has written the request, and one in which it has not. The second folder's files, its store and each answer that it can get are the same in both. So it says the same in both, and one of the two is wrong. The marked test is those two runs. Only `"new": false` for every request would never err in the costly way, and a script would then send none.
+
+A [memo](P1422.md) in the log would tell the runs apart, and break that promise. Each request would cost the pool's ether, and none could be written without the hot key. But these requests are the way out for an owner whose pool no longer works. A folder on v0.3.0 would write no memo either.
 
 **Cost.** None.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The log shows that it is not, if a key that it spares had a delegation whenever the named one had. Otherwise the command still fails, since a thief's key may be left, and its advice now has that condition.
 
+**Why the rest has no fix.** Take two runs. In one, v0.3.0 drafts `pool revoke --all`, and a second key then gets its delegation. In the other, that key comes first, and v0.3.0 drafts the revocation of the first key alone. A revocation names no earlier mandate and no time, so both drafts have the same bytes: the case old-revocations-are-alike compares them. The logs are the same, and any folder may apply the file. [X683](X683.md) demands a failure in the first run, and this bug a success in the second. We keep the failure, since a false success leaves a thief's key in force.
+
 **Cost.** One fold of the log. A draft of v0.3.0 that spares a later key is still applied with a failure.
 
 **Test.** `TestAnEarlierReleasesRevocationOfOneKeySucceeds`. `TestAnEarlierReleasesRevocationMaySpareALaterKey` is marked as expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** No majority is refuted. Nor is any node by a validator that is slashed, has gained what may be a deposit, or has a withdrawal in those payloads.
 
-**Cost.** The payloads of a disputed epoch are read. Under Gloas, a withheld payload shows no withdrawal: a figure that is wrong by just such a one could still win beside a single sound node. That was not run.
+**Cost.** The payloads of a disputed epoch are read. A withheld payload under Gloas was left open, and is [W1780](W1780.md).
 
 **Test.** `TestAWithdrawalRefutesNoSoundNode`.

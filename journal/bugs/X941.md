@@ -4,7 +4,7 @@
 
 **Found by.** A reading of the journal, which had it as an accepted cost.
 
-**How it shows.** That guardian sends an opening whose lineage has its own naming. The true opening is then refused for good.
+**How it shows.** That guardian sends an opening whose lineage has its own naming. The true opening is then refused for good. Since [S1300](S1300.md) the record also ends each lease, so the validators stop.
 
 **Cause.** A lineage shows the mandate that names a guardian, and not its confirmation.
 
@@ -18,4 +18,4 @@
 | The reader goes by a cancellation | That has no entry, and may have come too late |
 | A later opening by the reader's own guardian overrules the named one's | Operators restored to between the naming and the confirmation then take a second opening from the replaced guardian: S170 again |
 
-**Test.** Marked as expected to fail: `TestAGuardianThatNeverTookOverCannotBarTheMigration`.
+**Test.** Marked as expected to fail: `TestAGuardianThatNeverTookOverCannotBarTheMigration` and `TestAGuardianThatNeverTookOverEndsNoLease`.

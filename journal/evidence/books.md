@@ -11,6 +11,8 @@
 | `TestAWrongFieldOfABidChangesNoBooksWhateverBecameOfItsPayload` | seven epochs of paid, withheld and self-built payloads |
 | `TestIncomeHasALeaksAndASlashingsPenalties` | a leak, and both penalties of a slashing |
 
+At 8bd0b035, every case of the wrong fields passed (`-wrong-books-step 1`), and so did 20 drawn histories (`-drawn-books 20`). So did the 22 first cases of the accounts, with and without their controls. Each ran once.
+
 The second test catches the mutants `draft-outlives-a-reorg`, `drafts-are-not-saved` and `withheld-bids-pay-nothing`.
 Smaller tests catch `burnt-fees-are-income` and `income-is-read-before-it-is-final`.
 

@@ -1615,16 +1615,18 @@ The same reader went through what had been weakened, or not read again, from `94
 | What | Verdict |
 |---|---|
 | A hung or workerless keeper counts as running | Hides [S578](../bugs/S578.md), which is marked. The assumption now ends after a minute |
-| True execution nodes, no reverted finality, no image of an older release | The last hides [S545](../bugs/S545.md), which is marked. The others are **still weaker**, as the price of a log on the chain |
+| True execution nodes, no reverted finality, no image of an older release | The first hides [S1342](../bugs/S1342.md) and the last [S545](../bugs/S545.md), which are marked. The second is **still weaker**, as the price of a log on the chain |
 | A member that awaits its start check, or lacks an execution node, is faulty | Hides [M942](../bugs/M942.md) and [M250](../bugs/M250.md), which are marked. **Still weaker** for a missing execution node |
 | A switch alone can strand a key | Hides [C541](../bugs/C541.md), which is marked |
-| A second import's history is not promised until the command succeeds | **Still weaker**, with no mark. [S128](../bugs/S128.md) argues that no member can tell |
+| A second import's history is not promised until the command succeeds | Hides [S1341](../bugs/S1341.md), which is marked |
 | No change works without finality | **Still weaker**, by design |
 | `interop --life`, "old disks" | As strict again, since [W511](../bugs/W511.md) is fixed. It has not been run |
 | `all-duties-across-izar.yaml`, and the audit's excuse for blocks after a start | Hides M250 and [M1160](../bugs/M1160.md), which are marked. The excuse is narrower now |
-| The histories' judge of `pool resume` | **Still weaker.** It does not ask how slow a clock is |
+| The histories' judge of `pool resume` | It now excuses only a clock that is over a slot slow, which is when a member refuses its node's head. Such a member is faulty |
 | `same_terms` and `nothing_stranded`; `TestWhenAPoolMayMigrate` | **Still weaker** |
-| `TestAMemberWithNoBeaconNode…`, `TestTheAdviceOnAnotherPoolsPendingShare…`, the audit after a DKG | **Still weaker** |
+| `TestAMemberWithNoBeaconNode…` | As strict again: two waits up to the command's end |
+| `TestTheAdviceOnAnotherPoolsPendingShare…` | Hides [M1901](../bugs/M1901.md), which is marked |
+| The audit after a DKG | **Still weaker** by itself. `TestTheAuditJudgesEveryGeneration` and the virtual tests demand that the pool has each generation |
 | Mutant `envelope-is-not-waited-for` | As strict again: `last-call-is-at-once` plants its first bug, and a test of the engine catches it |
 | Mutant `second-start-forgets-the-block` | As strict again: `second-start-votes-twice` plants the same bug, and seed 3000000073 ends in a double vote |
 | `HostileFields` lacks the start check's frames | Mended in part: `TestHostileFieldsNeitherPassNorHoldUpAStart` sends 28 such frames, from a member and a stranger. They reach real checkers and log keepers, but no whole operator |
@@ -1684,7 +1686,6 @@ The same reader went through what had been weakened, or not read again, from `94
 |---|---|---|
 | `TestAWithheldPayloadGetsItsVoteBesideTwoMembersOfAnEarlierRelease` | Replaced. It wanted our partials before 9 s, when they could be false. `TestAWithheldPayloadGetsItsVoteBesideMembersOfAnEarlierRelease` wants the whole signature submitted, in 15 committees | a second reader: the old test was wrong, and this is stricter. Its old members are scripted |
 
-
 ## With the fixes of L1501 to P1504
 
 | Test | Change | Second reader |
@@ -1735,9 +1736,222 @@ Its own repairs add checks and cases, and nobody else has read them.
 |---|---|
 | `TestAHealthyPoolSignsThroughItsMigrationWithNoExecutionNodes` | **Weaker**, and the lost duties were no known issue. The old case is back, marked as [M1600](../bugs/M1600.md) |
 | `TestAnUpgradedWitnessWithNoSeatPassesOldMembers` | **Weaker:** no mark had operators away. `TestAnUpgradedWitnessPassesOldMembersWhileOtherOperatorsAreAway` now has |
-| `TestAHaltThatTheWitnessesReadEndsTheLeaseOfAMemberWithNoNode` | **Weaker.** The halt that the guardian has not signed is back. **Still weaker:** its restored witnesses have no node, so its last check cannot fail. Only a test of `lease.hear` holds the single objection and the lasting refusal. That catches `lease-forgets-a-refusal` |
+| `TestAHaltThatTheWitnessesReadEndsTheLeaseOfAMemberWithNoNode` | **Weaker.** The halt that the guardian has not signed is back. **Still weaker:** its restored witnesses have no node, so its last check cannot fail. That is [mended](#orphans-proven-starts-and-restored-checks) |
 | The other tests of leases, their model and mutants | As strict, for the new rule |
 | Not listed: the models `keeper`, `startcheck`, `openings` and `standings` | As strict, with more steps and controls |
 | Not listed: `TestDrawnUpgrades`, `expectNoBar`, `TestFilesHoldEachRequestOnceAndInOrder`, two `lib.py`, and the simulated node's check of a state | As strict. Earlier seeds keep their draws, and the limits are the same |
 | Not listed: mutants `import-check-takes-unread-for-quiet`, `izar-plan-mixes-addresses`, `pass-outlasts-an-early-switch` | The same bugs, against the same tests |
 | Not listed: a mark each of C1222 and W822, and the sample of `step-announce-opening` | The marks went from unchanged bodies, and the sample with its step |
+
+## Leases through lost files, reorgs and doubtful openings
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestAGuardianThatNeverTookOverEndsNoLease` | It passed, and is now marked as X941, with the same body. That is the cost of [S1300](../bugs/S1300.md), whose twin it is | [below](#from-3fefb753-to-aa96a0e9) |
+| The tests of S1300, S1513 and M1582 | The marks went from unchanged bodies | [below](#from-3fefb753-to-aa96a0e9) |
+| `startcheck`'s stand-in `migrated` | It has the new method `HasFinalOpening`, and takes each opening for final | [below](#from-3fefb753-to-aa96a0e9) |
+| Model `leases` | More steps and six more controls. A restart now forgets an end that the vault lacks | [below](#from-3fefb753-to-aa96a0e9) |
+| Mutant `lease-outlasts-another-guardians-opening` | The same bug in the new text, against the same test | [below](#from-3fefb753-to-aa96a0e9) |
+
+## Firm verdicts
+
+| Test | Change | Second reader |
+|---|---|---|
+| `verdictFrame`, of `TestAVerdictCountsOnlyForTheImportThatItNames` and `TestALateVerdictLeavesNoEmptyValidatorInTheVault` | Its verdict is firm, so that f + 1 still count. `giveVerdicts` sends v0.3.0's frame as before | [below](#from-3fefb753-to-aa96a0e9) |
+| `TestAMemberThatHasMissedACheckPutsASightingBeforeOldVerdicts` | It has lost its mark, and its body is the same | [below](#from-3fefb753-to-aa96a0e9) |
+| The mutants `import-verdict-of-one-member` and `import-sighting-falls-to-2f-verdicts` | The same bugs, in the new lines | [below](#from-3fefb753-to-aa96a0e9) |
+## Two tests that were renamed with no entry, and the fixes of L1511 and W1780
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestAKeyThatIsImportedAlreadyGetsNoClaim` | Since `6786af54` it is `…GetsAClaim`, and wants the opposite | a second reader: the old test was wrong, since a key with no claim is free for a second pool. The new one is stricter: it also has a plain repeat, and wants that pool refused |
+| `TestUnderIzarEvenAShortAbsenceOrAMoveExcusesBlocksUntilTheNextPeriod` | Since `bcbeddfa` it is `TestUnderIzarOnlyLeavesThatCannotBeRegainedExcuseBlocks` | a second reader: stricter. Both blocks that it excused are now owed, though its first restart is two slots sooner. It excuses only two restarts at once |
+| `TestASaleOutlastsAChangeOfCustomersByTheEarlierRelease` | Its mark is gone | [below](#from-3fefb753-to-aa96a0e9) |
+| `TestAWithdrawalRefutesNoSoundNode` | A helper has moved out of it | [below](#from-3fefb753-to-aa96a0e9) |
+
+## From 3fefb753 to aa96a0e9
+
+A model that wrote none of the changes read their diffs, and ran nothing. This is no audit.
+
+| Test | Verdict |
+|---|---|
+| `TestAGuardianThatNeverTookOverEndsNoLease` | **Weaker:** it passed, and is now expected to fail. That regression is the listed cost of [S1300](../bugs/S1300.md) |
+| The tests of L1511, M1582, S1300, S1513 and S1621 | Stricter: the marks went from unchanged bodies |
+| `TestEveryCommandMeetsEveryTrouble` | Stricter: the old troubles stay, and kills are added |
+| `TestAWithdrawalRefutesNoSoundNode` | As strict: a function has moved |
+| `verdictFrame`, `giveVerdicts` | As strict, for the new rule. The nameless frame is firm too, so it is no longer that of v0.1.0, though its comment says so |
+| The stand-ins `migrated` and `crowd` | As strict: a new method and a new field |
+| Model `leases` | Stricter: more steps, six more controls, and a lifted lease counts as signing |
+| Mutants `import-sighting-falls-to-2f-verdicts`, `import-verdict-of-one-member` | As strict: the same bugs and tests |
+| Mutant `lease-outlasts-another-guardians-opening` | **Slightly weaker:** it drops the whole assignment, where it dropped one condition. That condition is gone |
+| Case `left-out-import-signs-on` | Stricter: the execution node is cut too. It waits five epochs more, and no longer covers both nodes' return |
+
+**Weaker promises.** The guardians of X941 and M162 can now stop an unmigrated pool's validators. M1702 and M1722 are new known issues.
+`docs/safety.md` is stricter. Its "signs no lower source than they do" leaves out the cap in [S1720](../bugs/S1720.md).
+
+| No fix exists? | Verdict |
+|---|---|
+| S1621 | Holds once 2f + 1 such members have shares: they sign alone. To deal them a second import is a choice |
+| M1702 | Holds for rules that go by the members' disks and answers. It does not treat new evidence, such as the guardian's word |
+| M1722 | No proof, and none is claimed: a fix was not tried |
+
+## With the fixes of W1920 and U1921
+
+Second reader: see the two readings from aa96a0e9 below.
+
+| Test | Change |
+|---|---|
+| `TestEachFaultShowsInEachView` | The row "a start with no log of the pool" expects the new problem `definition_lost` beside `uncleared`, and asks the doctor of the stopped operator too. One row is new |
+| The mutants' search in histories | It goes on after a history that breaks another rule, which the unmutated build must pass |
+
+## With the fix of M1722
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestARebootLongAfterAMoveIsNoMove` | The mark went from an unchanged body | see the two readings from aa96a0e9 below |
+| Model `failovers` | Two more steps and one more control. Its goal asks who has met the copy, and not who has answered its latest keeper | see the two readings from aa96a0e9 below |
+
+## With the fix of S1345
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestVouchingTakesTheDisksWordUntilTheNextStart`, `TestAVouchIsRefusedForAnEmptiedStoreUntilItHasAVote`, `TestAVouchWaitsUntilTheStartEpochHasBegun` | Each demanded a plan in the start epoch, which is [the bug](../bugs/S1345.md). Each makes the same checks an epoch later. The first also demands the refusal, and the third the lowered report | see the two readings from aa96a0e9 below |
+| `recovery.pml`, `model/keeper` | A vouch gives no epoch. The control `VOUCH_OWNS_VOTED_EPOCH` is now `VOUCH_OWNS_EPOCH`, with the same step | see the two readings from aa96a0e9 below |
+| Mutants `vouch-plans-a-voted-epoch`, `leaf-vouch-owns-the-epoch` | Their function is gone. The first is now `vouch-owns-the-start-epoch`, and the second plants the same bug | see the two readings from aa96a0e9 below |
+| The simulator's check of second plans | Stricter: a vouch excuses none | see the two readings from aa96a0e9 below |
+
+## With the fix of S1880
+
+Second reader: see the two readings from aa96a0e9 below.
+
+| Test | Change |
+|---|---|
+| `TestBeforeTheMigrationViewsPassOnlyAKeyInRecentUse` | Its opened views name the key as migrated. A new step wants a refusal where one does not |
+| Mutant `old-view-passes-an-idle-key` | The same bug, in the line's new text |
+| Model `oldPool` | A new setting, `leftOut`, and its control. Without that setting the walks are as before |
+| The key managers' `member`, and `moveImportedKey` | A member can be unlinked, and any key can be moved. No existing test does either |
+| `verdictFrame` | Only its comment |
+## With the members' check of tries, and the table's kills
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestEveryCommandMeetsEveryTrouble` | Each of the 20 troubles also runs with a kill, after which no byte is sent and no write stays. All passed at once. The runs with an interrupt are as they were | see the two readings from aa96a0e9 below |
+| `TestALateWinnersDepositTakesItsRivalFromTheStore`, `TestALateSwitchLeavesAnEarlierReleaseNoRivalToMake` | They look only for the form of note that v0.3.0 knows. The second has lost its mark, and a new test has one for the rest of L1641 | see the two readings from aa96a0e9 below |
+| `TestAnEarlierReleasesDraftOfAUsualTopUpIsNew` | Has lost its mark | see the two readings from aa96a0e9 below |
+| The mutants `delegate-thief-is-funded` and `earlier-top-up-is-never-whole` | The same bugs, in the new lines | see the two readings from aa96a0e9 below |
+| `TestAJobHandsOutOneDepositWhicheverTryIsMadeFirst` | Stricter: the pool must not even ask for the outranked try's deposit. The members' new refusal had let the mutant `job-funds-each-try` survive | see the two readings from aa96a0e9 below |
+| `TestFlagsAreReadAsTyped` | Three more rows, for W1861 | see the two readings from aa96a0e9 below |
+| `TestForkSchedules` | Its set-up pins the chain once, not once for each node, since a repeat now has the nodes examined again (W1862). Its rows and checks are the same | see the two readings from aa96a0e9 below |
+| `TestALateWinnersDepositTakesItsRivalFromTheStore` | After its second reading it is `TestALateWinnersRivalIsNeitherMadeNorFunded`. It also runs `Resume` and `Create` with the store alone, and demands that the rival is not made, and has no deposit. It fails if the pool ignores which try leads | a second reader, by reading: as strict as the first form in what matters, a second deposit. The note itself stays in the store |
+## With the fix of M1842
+
+| Test | Change | Second reader |
+|---|---|---|
+| The script `restart-without-a-person.sh` | One more step: `splitkey version` refuses a bad deadline of the worker that asks | see the two readings from aa96a0e9 below |
+
+## Whose a fee recipient is, and two nodes that differ
+
+| Test | Change | Second reader |
+|---|---|---|
+| `expectEachIsChargedItsOwnFees`, of five tests of sales, and `TestASaleThatIsDatedAfterItsRecipient…` | The payouts must ask about just the accounts that two customers have had, and are told. The amounts are held to the chain's as before. **Weaker by that flag**, with the product: [L1802](../bugs/L1802.md), whose mark went | see the two readings from aa96a0e9 below |
+| `TestDrawnHistoriesPayWhatTheChainsBooksGive` | The same histories and amounts. The payouts must fail if a key's own recipient was paid under two customers, may fail only for a key that was sold, and are then told | see the two readings from aa96a0e9 below |
+| `TestTheEarlierReleaseKeepsTheNotesAndSeesTheSameCustomers` | Its awaited sale is a backdated one, with the note that has replaced that one | see the two readings from aa96a0e9 below |
+| The cases of sales in `fixes-books/` and `fixes-sales/`, and new-recipient-brings-a-dated-sale-forward-adapted | They stop at that question. `fixes-sales/answering.py` runs one unchanged, and answers only what is asked | see the two readings from aa96a0e9 below |
+| `TestAWithdrawalRefutesNoSoundNode` and `TestTheWithdrawalOfAWithheldPayloadRefutesNoSoundNode` | The same faults. Beside one sound node they wanted a gap, and now want the chain's books: [P1820](../bugs/P1820.md) | see the two readings from aa96a0e9 below |
+
+## Orphans, proven starts and restored checks
+
+| Test | Change | Second reader |
+|---|---|---|
+| 13 scenario files, each virtual test and each seed with `own_blocks` | The chain orphans a block on an old parent, which counts as lost. The simulation excuses that only if over f members were faulty or lacked the true parent, and then still wants the signature in time | see the two readings from aa96a0e9 below |
+| The audit | One more group must land: the duties that only a proven start's recovery excused | see the two readings from aa96a0e9 below |
+| `TestALeaderWhoseNodeLagsIsPassedOver` | **One case has another outcome.** With three nodes behind, the one current leader's block landed, and now the next leader's does. That case demanded [M1900](../bugs/M1900.md), whose new case the others cannot tell from it. Two more want the first leader's block where f + 1 nodes are current | see the two readings from aa96a0e9 below |
+| Mutant `old-parent-passes` | The same bug in the new text, against the same test | see the two readings from aa96a0e9 below |
+| `TestAHaltThatTheWitnessesReadEndsTheLeaseOfAMemberWithNoNode` | Its restored witnesses now read a fork with no halt, and a fresh member shows that they do give a lease. The mutant `lease-forgets-a-refusal` names this test, which catches it | see the two readings from aa96a0e9 below |
+| `TestEachFaultShowsInEachView` | `peers_unheard` has a row, and has lost its exemption | see the two readings from aa96a0e9 below |
+| `wallet-repeat-pays-twice-adapted.py` | It checks that the second transaction is an empty transfer to the payer itself | see the two readings from aa96a0e9 below |
+| The histories' judge of `pool resume` | A clock that is 3 s slow is no longer excused | see the two readings from aa96a0e9 below |
+| `TestAMemberWithNoBeaconNode…` | It also counts up to the command's end, and allows no third wait. The member asks 311 times, with one validator or five. Two waits are 304 at most, so the bound is 324 | see the two readings from aa96a0e9 below |
+| `TestTheAdviceOnAnotherPoolsPendingShare…` | Its set-up is shared with the marked test of M1901 | see the two readings from aa96a0e9 below |
+
+With these changes, each of the scenarios that CI runs as real processes ran three times, on three cores that other work shared. All passed but `all-duties-across-izar`, which then ran more often. Two at a time, it failed 3 of 10 runs for late attestations, with no block on an old parent. Alone it passed 3 of 3.
+Four at a time, both runs without the changes and both with them failed alike, at 186 to 202 of 210 duties. So those cores were too few for it: a leanXMSS vote takes some 60 ms of CPU, and twelve are due in each short slot. It passed in both dialects in the whole CI.
+
+
+## With the fixes of C1881 and C1884
+
+Second reader: see the two readings from aa96a0e9 below.
+
+| Test | Change |
+|---|---|
+| `TestMigration`, of `node/startcheck` | **One row is reversed:** a final opening now passes a kept key at a vault that is ahead of it, since that refusal was C1884. A new row wants the refusal before finality, and each pass checks `LacksOurEntries`. The stand-in calls a young opening not final |
+| Mutant `view-of-another-old-log` | The same bug, in the function's new text |
+| Model `hearsay` | A new step, and two more controls |
+
+## After the fix of S1345
+
+| Test | Change | Second reader |
+|---|---|---|
+| `TestBaitSlashesOnlyWithoutTheFence`, `TestSecondBlockIsSlashed` and `TestBothHalvesAreSubmitted` | Their operators with no start rules got the start epoch by a vouch, which now gives none. So the double bait slashed nobody, and two of them failed. Those operators now get a false proof too. The fenced cases and all assertions are as before | see the two readings from aa96a0e9 below |
+
+## Sales, orders and the record's checker, from aa96a0e9
+
+A second reader, a model that wrote none of these changes, read their diffs up to `fc6e0319`, and the checker's in "Check every promise with one command".
+
+| Test | Verdict of a second reader |
+|---|---|
+| `TestEachFaultShowsInEachView`, with W1920; the monitor's `snapshotFaults` | Stricter: a problem where a warning did, the doctor of a stopped operator, and new rows |
+| The mutants' search in histories | As strict. It still wants the named rule, and the unmutated build must pass each history that it goes past |
+| `expectEachIsChargedItsOwnFees` | **Weaker by one flag**, with the product. The amounts are the same, and the set of accounts that are asked about is exact |
+| `TestDrawnHistoriesPayWhatTheChainsBooksGive` | **Weaker by that flag:** the payouts may ask for any key that was sold, and the whole span is always told. Stricter in refusing a guess |
+| `fixes-sales/answering.py` | The same. It checks that a failed run leaves no file |
+| `TestTheEarlierReleaseKeepsTheNotesAndSeesTheSameCustomers` | As strict. The note of its old case no longer exists |
+| `TestAWithdrawalRefutesNoSoundNode`, `TestTheWithdrawalOfAWithheldPayloadRefutesNoSoundNode` | Stricter: the chain's books, where a gap did |
+| `TestALateWinnersDepositTakesItsRivalFromTheStore` | **Weaker.** Its old assertion was run, and fails: the rival's note now stays in the store. The new one asks for a form that a later try never gets, so it no longer tests its name. `TestMembersSignTheDepositOfOnlyOneTry` and `TestAJobHandsOutOneDepositWhicheverTryIsMadeFirst` guard against a second deposit |
+| `TestALateSwitchLeavesAnEarlierReleaseNoRivalToMake` | As strict for its claim, since v0.3.0 reads only that form. Its mark went with a changed body |
+| `TestAJobHandsOutOneDepositWhicheverTryIsMadeFirst`, `TestAnEarlierReleasesDraftOfAUsualTopUpIsNew`, `TestFlagsAreReadAsTyped` | Stricter: one more check, no mark, and more rows |
+| `TestForkSchedules`; mutants `delegate-thief-is-funded`, `earlier-top-up-is-never-whole` | As strict: the same rows, bugs and tests |
+| The checker's `the_page_is_true` | **Weaker, after a breach.** Beside a liar, `brink` with `votes_missed` may now stand for three epochs with no vote. It does not ask for a second faulty member, and no marked test has that case |
+| Its `operators_start_and_stop` | **Slightly weaker.** Any failure that names `.backup.new` passes, without a check that a share was erased. The manual has that case |
+| Its `rest-drafts` | **Weaker,** with the product: one member runs v0.3.0 when the drafts are applied, where five did |
+| Its `rest-narrow_key` and `fleet-relays` | **Easier in timing, after failures:** slots of 2 s for 1 s, and a lead of 12 epochs for 8. The checks are the same |
+| Its `lab.py` | Stricter in its own rules on slashings and partials. It now always takes a dealer's keys |
+
+## Vouches, imports, orphans and the keeper, from aa96a0e9
+
+A second reader, a model that wrote none of these changes, read their diffs up to `3c36f812`, and ran nothing.
+
+| Test | Verdict of a second reader |
+|---|---|
+| `TestALeaderWhoseNodeLagsIsPassedOver` | **Weaker in one case,** with the product: if only the first leader's node is current, a block on the older parent now lands, which a chain may orphan. That takes over f lagging nodes, and is the stated cost of [M1900](../bugs/M1900.md). Stricter by three cases |
+| `TestMigration` | **Weaker in one row,** with the product: a final opening passes a kept key at a vault that is ahead of it. The old row demanded [C1884](../bugs/C1884.md). The refusal is still wanted before finality, and a test of `core/slashing` holds it for a key that the opening lacks. Each has a mutant |
+| The adversary's unfenced operators | As strict. Only the controls get the false proof, and they must still be slashed |
+| The simulation's excuse for an orphaned block | Stricter. Such a block counted as landed, and is now excused only if it came in time and over f members were unable. A member counts as unable if its node lacked the parent as the slot began, even if it came in time for the block |
+| The audit's proven starts; orphaning in scenarios and virtual tests; the histories' slow clocks | Stricter: one more group, more lost blocks, and a narrower excuse |
+| The start seeds of `no-deadline` and `unjustified-proposal` | As strict: the same bugs must break the same checks. The seeds were chosen after a search, so they do not show how soon one finds those bugs |
+| The three tests of vouches; the simulator's second plans; `recovery.pml`, `model/keeper` | Stricter: the start epoch is refused, and each other check is made an epoch later. The models lose a step that the product has lost |
+| `TestARestoredDiskThatIsVouchedForVotesOnce`, `TestARebootLongAfterAMoveIsNoMove` | Stricter: the marks went from unchanged bodies. S1345 keeps a mark, on a new test |
+| `TestBeforeTheMigrationViewsPassOnlyAKeyInRecentUse`; models `oldPool`, `hearsay` and `failovers` | Stricter: more steps and controls. The reworded goal of `failovers` is no safety rule |
+| `TestAHaltThatTheWitnessesReadEndsTheLeaseOfAMemberWithNoNode`, `TestAMemberWithNoBeaconNode…`, the row for `peers_unheard` | Stricter: the first one's last refusal can now fail, and the others have more checks |
+| `TestTheAdviceOnAnotherPoolsPendingShare…`, the key managers' `member`, `moveImportedKey` | As strict: only set-up has moved or grown |
+| The six mutants with new text or another test, and `vouch-owns-the-start-epoch` | As strict. The last plants the rule that the fix removed, in place of a mutant of that rule |
+| `TestALateWinnersRivalIsNeitherMadeNorFunded`, read later | Stricter than the form that it replaces: the rival must be neither made nor funded |
+
+## With the fix of M1893
+
+| Test | Change | Second reader |
+|---|---|---|
+| Model `hearsay` | It counts the seconded verdicts, where it noted only whether there was one | below |
+| Mutant `import-passes-by-few-old-verdicts` | The same bug, in the line's new text | below |
+
+## From d9c4c293 to 2d5de629
+
+A second reader, a model that wrote none of these changes, read their diffs.
+
+| Test | Verdict of a second reader |
+|---|---|
+| `model/chainlog` `hearsay` (7324c01b) | Stricter. A seconded verdict no longer raises the source by itself: at most f verdicts may name one. No step or invariant is gone. The model leaves out the wait, so it allows more orders than the code. |
+| `import-passes-by-few-old-verdicts.mutant` (7324c01b) | As strict. A verdict of v0.3.0 still counts as firm in it. Applied through an overlay, it fails its test. |
+| `TestThePayoutsAskWhoseAnAccountIsThatTwoCustomersHaveHad`, by its helper `reportOfBlock` (f7e46dd3) | Weaker in one row, and as strict with its new neighbour. Rows and assertions are the same. "One from after a backdated sale" now passes with no note, since `replacedIn` guesses the same. With notes written only for epoch 0 this test passes, and `TestACorrectedBuyerPutsNoEarlierAccountInDoubt` fails. With no notes at all, this test fails. |
+| `TestEachRequireHasTheForksReadAnew`, `leftout_test.go`, `oldverdicts_test.go`, the Makefile's `sweep-names` | As strict: the existing tests are unchanged, and others are added. |
+| `twopools_test.go`, `reloadnodes_test.go`, `places_test.go`, `restartfiles_test.go` (0be27081 to 35bf80e7) | As strict: the existing tests are unchanged, and others are added. |

@@ -3,7 +3,7 @@
 **2027-01-09 · commit a9f57f14 · holds, but for one open case**
 
 **Result:** Of 10,090 new seeds, 1 failed, and showed [S1303](../bugs/S1303.md). In the others no halted key voted, and no two committees voted for one key outside [S515](../bugs/S515.md), which showed in 220.
-The seeds ran on several commits, 4,765 of them with that fix. From seed 20001 on the draws may change the witnesses, and 4,059 did.
+The rows after a9f57f14 are later runs, and not in that count. Those seeds ran on several commits, 4,765 of them with that fix. From seed 20001 on the draws may change the witnesses, and 4,059 did.
 
 `make upgrade-histories` runs eight whole operators from v0.2.0's folders, in virtual time. It draws a move, a change of witnesses or a takeover that they miss, outages of machines and of each kind of node, restores, forks, takeovers, true vouches and the migration.
 Each operator has a beacon node of its own, which notes the votes that it publishes. A seed takes about three CPU-seconds.
@@ -19,6 +19,9 @@ Each operator has a beacon node of its own, which notes the votes that it publis
 | 386dfc08, before its rebase | 20001 to 21375, 40001 to 40125 | 0 | 31 | not excused | not excused |
 | 51d54700 | 21376 to 22945, 40126 to 40410 | 1 | 41 | not excused | not excused |
 | a9f57f14 | 22946 to 27050, 40411 to 41070 | 0 | 110 | not excused | not excused |
+| 5aacf943, with the fix of [S1880](../bugs/S1880.md) | 50001 to 54000 | 0 | 94 | not excused | not excused |
+| fc6e0319 | 60001 to 60480 | 0 | 12 | not excused | not excused |
+| c697b2b4 | 70001 to 70120 | 0 | 1 | not excused | not excused |
 
 ## The failures
 
@@ -53,4 +56,5 @@ So only tests of their own guard the last four. We do not know whether more seed
 
 - v0.2.0 itself does not run. What it does is written to the disks.
 - Changes of guardian, by which [S1300](../bugs/S1300.md) shows, and keys that are still queued.
+- A left-out creation or stop, by which [S1880](../bugs/S1880.md) and [S1892](../bugs/S1892.md) show. So no seed could find those.
 - Stops, second imports, partitions between operators, and a restore of the pool's folder.

@@ -22,6 +22,7 @@ type failovers struct {
 	plansUnheard    bool // the worker plans before 2f members have answered
 	copyVotesAtOnce bool // a keeper that follows one in another place does not wait
 	fewHearTheCopy  bool // 2f answers end that wait
+	forgetsTheMove  bool // a member stops showing the first token before it has known the new place for 90 seconds
 }
 
 // failoverState has sets of the honest other members as bits.
@@ -45,6 +46,10 @@ func (m failovers) steps(s failoverState, take func(failoverState, label)) {
 		if m.tokensInMemory || m.losesDisks {
 			step(func(s *failoverState) { s.knowFirst &^= member; s.knowCopy &^= member }, "%c loses its tokens", 'A'+i)
 		}
+		// The worker was away before any member met the copy, so its minute ends before that member's 90 seconds do.
+		if s.knowCopy&member != 0 && !m.samePlace && (!s.stampLasts || m.forgetsTheMove) {
+			step(func(s *failoverState) { s.knowFirst &^= member }, "%c forgets the move", 'A'+i)
+		}
 		if s.isBack {
 			step(func(s *failoverState) {
 				s.workerHeard, s.stampLasts = s.workerHeard|member, s.stampLasts && s.knowCopy&member == 0
@@ -55,6 +60,9 @@ func (m failovers) steps(s failoverState, take func(failoverState, label)) {
 			s.copyHeard, s.knowCopy = s.copyHeard|member, s.knowCopy|member
 			s.warned = s.warned || s.knowFirst&member != 0 && !m.samePlace
 		}, "%c answers the copy", 'A'+i)
+	}
+	if !m.samePlace { // a clone has no wait that a reboot could end
+		step(func(s *failoverState) { s.copyHeard, s.warned = 0, false }, "the copy gets a new keeper")
 	}
 	step(func(s *failoverState) { s.stampLasts = false }, "the first keeper's minute ends")
 	step(func(s *failoverState) { s.isBack = true }, "the copy stops, and the worker is back")
@@ -72,6 +80,6 @@ func (m failovers) steps(s failoverState, take func(failoverState, label)) {
 func (m failovers) broken(s failoverState) []string {
 	return failing(map[string]bool{
 		oneVoter:  s.voted && s.planned,
-		copyVotes: s.voted && bits.OnesCount8(s.copyHeard) < m.honest(),
+		copyVotes: s.voted && bits.OnesCount8(s.knowCopy) < m.honest(),
 	})
 }

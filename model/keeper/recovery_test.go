@@ -22,6 +22,7 @@ func (r *rules) steps(s *state, i int, c int8, emit func(*member, move)) {
 	})
 	if m.keeps {
 		r.keeperSteps(&m, c, try)
+		r.goBack(c, try)
 	}
 	for source := m.lowestLimit(); r.handover && m.limit == noLimit && source < r.sources-1; source++ {
 		try("gives a limit", plan(source), func(n *member) { n.limit = source })
@@ -133,15 +134,18 @@ func (r *rules) movePlan(m *member, c int8, try attempt) {
 	}
 }
 
-// vouch is a person's true word that the disk is current. A pool's vouch does less.
+// vouch is a person's or a pool's word that the disk is current. A restored disk may show no source at all.
 func (r *rules) vouch(m *member, e int8, try attempt) {
 	x := m.in[e%2]
-	if !r.vouches || x.written != 0 && x.own == none {
+	if !r.vouches || x.written != 0 && x.own == none && !r.vouchesWrongly() {
 		return
 	}
 	try("is vouched for", none, func(n *member) {
 		n.lowest = min(n.lowest, n.backed)
-		if x.signed == 0 {
+		if r.vouchesWrongly() {
+			n.lowest = 0
+		}
+		if r.flaw == vouchOwnsEpoch {
 			n.owns = e
 		}
 	})

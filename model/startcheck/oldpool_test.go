@@ -27,6 +27,7 @@ type oldPoolRules struct {
 	restIsForgotten  bool // they pass it on a disk that has planned for other keys since it lay idle
 	passOutlastsHalt bool // a proven start keeps its pass by a plan from before a halt that it has read
 	limitOnlyInVault bool // the store does not note the handover of a key that was never active
+	trustsAnyOpening bool // an opening lets views pass a key that its log lacks
 
 	// youngImages lifts an assumption: that no image from before a hidden move runs within idleEpochs of its last plan.
 	youngImages bool
@@ -39,6 +40,7 @@ type oldPoolSetting struct {
 	queued      bool // the key is not active yet, and the members plan for other keys
 	keepers     bool // a start may be proven, with any vault
 	oldVaults   bool // while the key is queued, a vault may go back without its store
+	leftOut     bool // the opening's log lacks the key's creation, so it shows no move and no halt
 }
 
 const idleEpochs = 2
@@ -132,10 +134,10 @@ func (p *oldPool) step() {
 			}
 		}
 		p.story = append(p.story, oldPoolActs[draw].name)
-	case draw == len(oldPoolActs) && !p.moved && !p.halted:
+	case draw == len(oldPoolActs) && !p.moved && !p.halted && (!p.opened || !p.leftOut):
 		p.move()
 	case draw == len(oldPoolActs)+1 && !p.opened:
-		p.opened, p.halted, p.signedIn = true, p.IntN(2) == 0, p.epoch
+		p.opened, p.halted, p.signedIn = true, p.IntN(2) == 0 && !p.leftOut, p.epoch
 		p.story = append(p.story, "the lane opens")
 	default:
 		p.nextEpoch()
@@ -175,11 +177,13 @@ func (p *oldPool) restore(m *oldMember) {
 	if p.oldVaults && m.planned == 0 && !p.opened && p.IntN(2) == 0 { // the vault alone
 		m.limited, m.restored = image.limited, true
 		p.restart(m)
-	} else if max(image.planned, image.plannedOthers, image.tookOffice)+idleEpochs < p.epoch || p.opened || p.youngImages {
+	} else if max(image.planned, image.plannedOthers, image.tookOffice)+idleEpochs < p.epoch || p.showsMoves() || p.youngImages {
 		m.oldDisk, m.restored, m.sawHalt = image, true, false
 		p.restart(m)
 	}
 }
+
+func (p *oldPool) showsMoves() bool { return p.opened && !p.leftOut }
 
 func (m *oldMember) canRead() bool { return m.up && !m.cut && !m.unserved }
 
@@ -196,7 +200,7 @@ func (p *oldPool) read(m *oldMember) {
 // takeView gives the worst view that there can be. Before the opening it lacks the move.
 func (p *oldPool) takeView(m *oldMember) {
 	if p.read(m); m.canRead() {
-		m.hasView, m.viewOpened, m.ends = true, p.opened, p.opened && p.moved
+		m.hasView, m.viewOpened, m.ends = true, p.showsMoves() || p.opened && p.trustsAnyOpening, p.showsMoves() && p.moved
 		m.knowsHalt = m.knowsHalt && !p.viewDropsHalt
 	}
 }
@@ -204,7 +208,7 @@ func (p *oldPool) takeView(m *oldMember) {
 // vouch has no flag. A person vouches for a restored disk only where the log would show a move.
 func (p *oldPool) vouch(m *oldMember) {
 	isTrue := !m.restored
-	isChecked := p.opened && !m.ends && (m.viewOpened || p.vouchWithoutView && !m.hasView)
+	isChecked := p.showsMoves() && !m.ends && (m.viewOpened || p.vouchWithoutView && !m.hasView)
 	hasRead := m.knowsOpening || m.readIn+1 >= p.epoch || p.vouchUnread
 	if (isTrue || isChecked) && hasRead {
 		m.passed, m.vouchedIn = true, p.epoch
@@ -294,6 +298,8 @@ func TestNoMovedOrHaltedKeyOfAnOldPoolSignsAgain(t *testing.T) {
 		"restIsForgotten":  {rules: oldPoolRules{restIsForgotten: true}, setting: oldPoolSetting{queued: true}},
 		"old vaults":       {setting: oldPoolSetting{queued: true, oldVaults: true}},
 		"limitOnlyInVault": {rules: oldPoolRules{limitOnlyInVault: true}, setting: oldPoolSetting{queued: true, oldVaults: true}},
+		"a left-out key":   {setting: oldPoolSetting{leftOut: true}},
+		"trustsAnyOpening": {rules: oldPoolRules{trustsAnyOpening: true}, setting: oldPoolSetting{leftOut: true}},
 		"proven starts":    {setting: oldPoolSetting{keepers: true}},
 		"passOutlastsHalt": {rules: oldPoolRules{passOutlastsHalt: true}, setting: oldPoolSetting{keepers: true}},
 	} {

@@ -9,6 +9,7 @@ block_kb: 200
 blobs: 21
 build_ms: 1100
 own_blocks: true
+orphan_old_parents: true
 spare_ceremonies: true
 network:
   rtt_ms: [[10, 100, 200, 270, 140], [100, 10, 160, 220, 200], [200, 160, 10, 280, 280], [270, 220, 280, 10, 280], [140, 200, 280, 280, 10]]

@@ -12,6 +12,7 @@ gloas_epoch: 1
 block_ms: [400, 1500]
 import_spread_ms: 200
 own_blocks: true
+orphan_old_parents: true
 proposal_share: 0.7
 block_kb: 16
 blobs: 1

@@ -13,6 +13,7 @@ block_ms: [1000, 3500]
 import_spread_ms: 300
 empty_share: 0.2
 own_blocks: true
+orphan_old_parents: true
 proposal_share: 0.8
 block_kb: 64
 blobs: 3

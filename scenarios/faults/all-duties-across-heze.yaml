@@ -11,6 +11,7 @@ deadline_ms: 2000
 gloas_epoch: 1
 heze_epoch: 2
 own_blocks: true
+orphan_old_parents: true
 proposal_share: 0.6
 block_kb: 4
 blobs: 1

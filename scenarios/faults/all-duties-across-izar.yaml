@@ -12,6 +12,7 @@ gloas_epoch: 0
 heze_epoch: 0
 izar_epoch: 1
 own_blocks: true
+orphan_old_parents: true
 proposal_share: 0.5
 block_kb: 4
 blobs: 1

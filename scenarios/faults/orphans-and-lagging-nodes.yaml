@@ -12,6 +12,7 @@ block_ms: [200, 700]
 first_block_ms: [1100, 1400]
 import_spread_ms: 150
 own_blocks: true
+orphan_old_parents: true
 proposal_share: 0.15
 block_kb: 16
 dialects: [caching]

@@ -9,6 +9,7 @@ slots_per_epoch: 4
 deadline_ms: 1500
 block_kb: 16
 own_blocks: true
+orphan_old_parents: true
 network: {rtt_ms: [[20]]}
 events:
   - {at: 3.9, for: 1, who: {ids: [1, 2]}, do: isolate}

@@ -17,7 +17,7 @@ import (
 
 // largestOfType has the types of flag that take a number.
 var largestOfType = map[string]uint64{
-	"int": math.MaxInt32, "uint16": math.MaxUint16, "uint32": math.MaxUint32, "uint64": math.MaxUint64,
+	"int": math.MaxInt32, "uint8": math.MaxUint8, "uint16": math.MaxUint16, "uint32": math.MaxUint32, "uint64": math.MaxUint64,
 }
 
 // ReadFlagsAsTyped makes every flag under a command take its value as people type it. Call it once all flags are there.

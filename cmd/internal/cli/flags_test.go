@@ -11,6 +11,7 @@ func TestFlagsAreReadAsTyped(t *testing.T) {
 	for _, c := range []struct{ flag, typed, want, says string }{
 		{"int", "010", "10", ""}, {"uint16", "032", "32", ""}, {"uint32", "08", "8", ""}, {"uint64", "0600", "600", ""},
 		{"int", "0x10", "", "decimal"}, {"uint16", "65536", "", "over 65535"}, {"int", "-1", "", "below zero"},
+		{"uint8", "010", "10", ""}, {"uint8", "0x7", "", "decimal"}, {"uint8", "256", "", "over 255"},
 		{"ints", "010, 4,|7", "[10,4,7]", ""}, {"ints", "1,000", "", "a comma parts"}, {"ints", ",", "", "give a number"},
 		{"names", "a, b,|c d", "[a,b,c,d]", ""}, {"pairs", " a = b, ", "[a=b]", ""},
 		{"time", "1h 30m", "1h30m0s", ""}, {"time", "5", "", "give it a unit"}, {"time", "-1s", "", "below zero"},
@@ -22,6 +23,7 @@ func TestFlagsAreReadAsTyped(t *testing.T) {
 		cmd.SetErr(&said)
 		flags := cmd.Flags()
 		flags.Int("int", 0, "")
+		flags.Uint8("uint8", 0, "")
 		flags.Uint16("uint16", 0, "")
 		flags.Uint32("uint32", 0, "")
 		flags.Uint64("uint64", 0, "")

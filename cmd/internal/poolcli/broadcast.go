@@ -77,7 +77,7 @@ func broadcast(ctx context.Context, cmd *cobra.Command, node *beacon.Client, exi
 	cli.Say(cmd, "The beacon node took %s.", cli.Counted(len(taken), "exit"))
 	untaken := maps.Clone(refused)
 	if needless := dropNeedless(ctx, node, refused); needless > 0 {
-		cli.Say(cmd, "Passed over %s that an earlier exit has ended, or is about to.", cli.Counted(needless, "validator"))
+		cli.Say(cmd, "Passed over %s that this exit or an earlier one has ended, or is about to.", cli.Counted(needless, "validator"))
 	}
 	unknown := 0
 	for _, e := range onePerValidator(exits) {

@@ -60,7 +60,7 @@ type exitState string
 const (
 	exitSent     exitState = "sent"     // the beacon node took it
 	exitRefused  exitState = "refused"  // the beacon node did not
-	exitUnknown  exitState = "unknown"  // its answer was lost, so it may have
+	exitUnknown  exitState = "unknown"  // an answer was lost, or only a fallback has said yes, so it may have
 	exitSaved    exitState = "saved"    // by this command or an earlier one
 	exitLeaving  exitState = "leaving"  // the validator needs no exit any more
 	exitPending  exitState = "pending"  // the chain does not know the validator yet

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/input"
 )
 
@@ -52,8 +54,9 @@ func reportCommand(o *poolOptions) *cobra.Command {
 	flags.StringVar(&r.payouts, "payouts", "", "also write what each customer, each operator and the pool are due to this CSV `FILE`")
 	flags.StringVar(&r.poolFee, "pool-fee", "", "for --payouts: the `PERCENT` of each customer's income that the pool keeps")
 	flags.StringVar(&r.operatorFee, "operator-fee", "", "for --payouts: the `PERCENT` that the operators divide")
-	accountsFlag(cmd, &r.owners.Pools, "pools-account", "the pool's")
-	accountsFlag(cmd, &r.owners.Customers, "customers-account", "their customer's")
+	pools := flags.StringArray("pools-account", nil, "for --payouts: an `ADDRESS` that they ask about, and that is the pool's")
+	named := flags.StringArray("customers-account", nil,
+		"for --payouts: a fee recipient and its customer, as `ADDRESS=NAME`; with no =NAME, it was each epoch's customer's")
 	for _, name := range []string{"from", "to", "accounts", "payouts"} {
 		cli.Check(cmd, name, func() error {
 			if cmd.Flag(name).Value.String() == "" { // an unset variable must not pay out the pool's whole life again
@@ -78,8 +81,9 @@ func reportCommand(o *poolOptions) *cobra.Command {
 		if err := r.fees.Check(); err != nil {
 			return cli.Usage.Wrap(err)
 		}
-		if slices.ContainsFunc(r.owners.Pools, func(a duty.Address) bool { return slices.Contains(r.owners.Customers, a) }) {
-			return cli.Usage.Errorf("--pools-account and --customers-account name the same address")
+		var err error
+		if r.owners, err = parseOwners(*pools, *named); err != nil {
+			return cli.Usage.Wrap(err)
 		}
 		o.readOnly = true
 		o.mayBeBehind = true // the epochs that the log does not reach are a gap
@@ -88,18 +92,34 @@ func reportCommand(o *poolOptions) *cobra.Command {
 	return cmd
 }
 
-func accountsFlag(cmd *cobra.Command, into *[]duty.Address, name, whose string) {
-	texts := cmd.Flags().StringArray(name, nil, "for --payouts: a former fee recipient of the pool that validators have, if that `ADDRESS` is "+whose)
-	cli.Check(cmd, name, func() error {
-		for _, text := range *texts {
-			address, err := input.Address(text)
-			if err != nil {
-				return err
-			}
-			*into = append(*into, address)
+// parseOwners reads the values of --pools-account and of --customers-account.
+func parseOwners(pools, named []string) (accounts.Owners, error) {
+	owners, said := accounts.Owners{Named: map[duty.Address]string{}}, map[duty.Address]string{}
+	for i, text := range slices.Concat(pools, named) {
+		flag, name, isNamed := "--pools-account", "", false
+		if i >= len(pools) {
+			flag = "--customers-account"
+			text, name, isNamed = strings.Cut(text, "=")
+			name = customers.Canonical(name)
 		}
-		return nil
-	})
+		account, err := input.Address(text)
+		switch {
+		case err != nil:
+			return owners, fmt.Errorf("%s %q: %w", flag, text, err)
+		case isNamed && name == "":
+			return owners, fmt.Errorf("%s %s=: the name is empty", flag, text)
+		case said[account] != "" && said[account] != flag+name:
+			return owners, fmt.Errorf("--pools-account and --customers-account give the same address two owners: %v", account)
+		case isNamed:
+			owners.Named[account] = name
+		case i < len(pools):
+			owners.Pools = append(owners.Pools, account)
+		default:
+			owners.Customers = append(owners.Customers, account)
+		}
+		said[account] = flag + name
+	}
+	return owners, nil
 }
 
 func (r *reportOptions) run(ctx context.Context, p openPool) error {

@@ -67,11 +67,11 @@ func TestEachCommandHasARowInTheTable(t *testing.T) {
 	}
 }
 
-// Each command is interrupted as its first transaction reaches the node, and repeated at once. It must end in time, pay
-// once, and give the healthy answer unless it names the trouble. After the trouble, a repeat must finish its work.
+// Each command is interrupted or killed as its first transaction reaches the node, and repeated at once. It must end in time,
+// pay once, and give the healthy answer unless it names the trouble. After the trouble, a repeat must finish its work.
 func TestEveryCommandMeetsEveryTrouble(t *testing.T) {
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir()) // where an import leaves its notes
-	for _, trouble := range troubles {
+	for _, trouble := range slices.Concat(troubles, withKills(troubles[1:])) {
 		t.Run(trouble.name, func(t *testing.T) {
 			withTable(t, func(t *table) {
 				for _, r := range rows {
@@ -118,6 +118,7 @@ type table struct {
 	flags []string
 
 	spared        int32 // how many of a command's transactions pass before its interrupt
+	kills         bool  // the interrupt is a SIGKILL
 	arrived       atomic.Int32
 	onTransaction atomic.Pointer[context.CancelFunc]
 }
@@ -225,18 +226,29 @@ func (t *table) run(line string, interrupts bool) answer {
 func (t *table) runUntil(ctx context.Context, line string, interrupts bool) (a answer) {
 	ctx, cancel := context.WithTimeout(ctx, longestCommand*slotsPerEpoch*t.Chain.SlotLength)
 	defer cancel()
+	seams := t.Pool.Seams()
+	p := newProcess(seams.Sockets, t.Pool.Dir, t.tmp)
+	seams.Sockets = p
 	if interrupts {
+		interrupt := cancel
+		if t.kills {
+			interrupt = func() { p.kill(); cancel() }
+		}
 		t.arrived.Store(0)
-		t.onTransaction.Store(&cancel)
+		t.onTransaction.Store(&interrupt)
 		defer t.onTransaction.Store(nil)
 	}
 	var document, words lockedBuffer
-	root := rootWith(t.Pool.Seams(), t.Pool.Seams().Sockets.Listen)
+	root := rootWith(seams, p.Listen)
 	root.SetIn(strings.NewReader(""))
 	root.SetOut(&document)
 	root.SetErr(&words)
 	if err := cli.Execute(ctx, root, slices.Concat(strings.Fields("pool "+t.expand(line)), t.flags)); err != nil {
 		a.code = cli.CodeOf(err)
+	}
+	if p.isDead.Load() {
+		p.bury()
+		return answer{code: cli.Interrupted}
 	}
 	a.text = document.text.String() + words.text.String()
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) || json.Unmarshal(document.text.Bytes(), &a.document) != nil {

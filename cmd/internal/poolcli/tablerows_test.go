@@ -158,3 +158,14 @@ func interruptedLater(spared int32, other trouble) trouble {
 		return other.begin(t)
 	}})
 }
+
+// withKills returns the same troubles, with a SIGKILL for each interrupt.
+func withKills(gentle []trouble) (harsh []trouble) {
+	for _, other := range gentle {
+		harsh = append(harsh, trouble{other.name + ", killed", other.source, func(t *table) func() {
+			t.kills = true
+			return other.begin(t)
+		}})
+	}
+	return harsh
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -65,7 +66,11 @@ func CreatePaged(fs disk.FS, name, kind string, password Password, cost Cost, wh
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	p := &Paged{sealer: sealer{vault: v}}
-	return p, p.rewriteIf(whole, func() error { return checkAbsent(fs, name) })
+	file, err := p.sealWhole(whole)
+	if err != nil {
+		return p, err
+	}
+	return p, p.replace(file, func() error { return checkAbsent(fs, name) })
 }
 
 // WithPassword returns the same vault under another password. The file keeps the old one until the result is rewritten.
@@ -78,13 +83,47 @@ func (p *Paged) WithPassword(password Password, cost Cost) (*Paged, error) {
 func (p *Paged) Sizes() (now, base int) { return offsetOf(p.pages), offsetOf(p.base) }
 
 // Rewrite replaces the file by one with a single change, atomically and durably.
-func (p *Paged) Rewrite(whole *Change) error { return p.rewriteIf(whole, func() error { return nil }) }
+func (p *Paged) Rewrite(whole *Change) error { return p.RewriteWithin(math.MaxInt, whole) }
 
-func (p *Paged) rewriteIf(whole *Change, check func() error) error {
+// ErrLonger says that a rewrite would outgrow its size. The file is untouched, and the next save must rewrite it.
+var ErrLonger = errors.New("the vault would grow")
+
+// RewriteWithin is Rewrite, unless the new file would be longer than size.
+func (p *Paged) RewriteWithin(size int, whole *Change) error {
 	file, err := p.sealWhole(whole)
+	switch {
+	case err != nil:
+		return err
+	case len(file) > size:
+		return ErrLonger
+	}
+	return p.replace(file, always)
+}
+
+// RewriteAfter is Rewrite for a save that makes the file longer. It writes the earlier state, less the secrets that
+// the change erases, and then the change. So SalvagePaged opens a copy that has the file's earlier size.
+func (p *Paged) RewriteAfter(earlier, change *Change) error {
+	erased := map[SecretName]int{}
+	for _, name := range change.Erased {
+		erased[name]++
+	}
+	first := *earlier
+	first.Added = slices.DeleteFunc(slices.Clone(earlier.Added), func(s Secret) bool {
+		name := s.Name()
+		erased[name]--
+		return erased[name] >= 0
+	})
+	defer clear(first.Added)
+	file, err := p.sealWhole(&first, change)
 	if err != nil {
 		return err
 	}
+	return p.replace(file, always)
+}
+
+func always() error { return nil }
+
+func (p *Paged) replace(file []byte, check func() error) error {
 	if err := disk.ReplaceIf(p.vault.fs, p.vault.name, file, check); err != nil {
 		return fmt.Errorf("saving %s: %w", p.vault.name, err)
 	}
@@ -99,13 +138,16 @@ func (p *Paged) Copy(whole *Change) ([]byte, error) {
 }
 
 // sealWhole begins a new file, and returns it.
-func (p *Paged) sealWhole(whole *Change) ([]byte, error) {
+func (p *Paged) sealWhole(changes ...*Change) ([]byte, error) {
 	p.mark, p.last, p.pages, p.secrets = nil, changeID{}, firstChangePage, map[uint32][]SecretName{}
 	p.spares = map[uint32][]SecretName{}
 	_, _ = rand.Read(p.fileID[:]) // never fails
-	file, err := p.encode(make([]byte, offsetOf(firstChangePage)), whole, nil, nil)
-	if err != nil {
-		return nil, err
+	file := make([]byte, offsetOf(firstChangePage))
+	for _, change := range changes {
+		var err error
+		if file, err = p.encode(file, change, nil, nil); err != nil {
+			return nil, err
+		}
 	}
 	copy(file, slices.Concat(p.sealHeader(), p.sealMark(p.last)))
 	return file, nil

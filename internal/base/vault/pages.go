@@ -31,7 +31,8 @@ import (
 // without a torn mark if all else is whole. Any other flaw is damage, so a cut copy never reads as an earlier state, nor a
 // mixture of two copies as a third. The file is written whole, under a new id, once it has three times the size that it
 // needs. That also happens after an interrupted save, if somebody else has touched the file or may have it open, and when
-// a leanXMSS key changes.
+// a leanXMSS key changes. A save that would so make the file longer writes two changes: the state before it, less the
+// secrets that it erases, and its own.
 
 const (
 	pageSize      = 4096 // no sector is larger, so a torn write harms no other page

@@ -2,10 +2,8 @@ package vault
 
 import (
 	"bytes"
-	"errors"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"slices"
 )
 
@@ -40,7 +38,7 @@ type Condition int
 const (
 	Broken   Condition = iota
 	Sound              // as we have saved it, or whole if we do not know how we have left it
-	Replaced           // by another whole vault, or removed. A person has done that, and we do not undo it
+	Replaced           // by another whole vault. A person has done that, and we do not undo it
 )
 
 // Damaged reports whether the file is Broken.
@@ -57,8 +55,6 @@ func (p *Paged) Condition() Condition {
 	file, err := p.vault.fs.ReadFile(p.vault.name)
 	defer clear(file)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return Replaced
 	case err == nil && p.mark != nil && p.readsBack(bytes.NewReader(file)):
 		return Sound
 	case err != nil || !p.isWhole(file):

@@ -52,6 +52,7 @@ func TestACopyWhoseSizeWasTakenBeforeAppendsLacksOnlyWhatTheyErased(t *testing.T
 	}
 }
 
+// As when saves have made the file longer since, and a later one compacts it.
 func TestACopyWhoseSizeWasTakenBeforeALongerRewriteHasItsSecrets(t *testing.T) {
 	known.Bug(t, "L964", `the copy cannot be salvaged`)
 	fs := memdisk.New()

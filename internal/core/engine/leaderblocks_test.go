@@ -43,13 +43,16 @@ func TestALeaderWhoseNodeLagsIsPassedOver(t *testing.T) {
 		dead  int          // the round whose leader is dead, or 0
 		want  int          // the round whose leader's block lands
 	}{
-		"the first lags":                {lags: [4]duty.Slot{2}, want: 2},
-		"it lags beyond all kept heads": {lags: [4]duty.Slot{20}, want: 2},
-		"it lags, and another is dead":  {lags: [4]duty.Slot{1}, dead: 3, want: 2},
-		"it follows a dead leader":      {lags: [4]duty.Slot{0, 1}, dead: 1, want: 3},
-		"the slot before is empty":      {lags: [4]duty.Slot{3, 1, 1, 1}, want: 2},
-		"only the first is up to date":  {lags: [4]duty.Slot{0, 2, 2, 2}, want: 1},
-		"all skip a late block":         {skips: 1, want: 1},
+		"the first lags":                   {lags: [4]duty.Slot{2}, want: 2},
+		"it lags beyond all kept heads":    {lags: [4]duty.Slot{20}, want: 2},
+		"it lags, and another is dead":     {lags: [4]duty.Slot{1}, dead: 3, want: 2},
+		"it follows a dead leader":         {lags: [4]duty.Slot{0, 1}, dead: 1, want: 3},
+		"the slot before is empty":         {lags: [4]duty.Slot{3, 1, 1, 1}, want: 2},
+		"it lags far behind empty slots":   {lags: [4]duty.Slot{20, 2, 2, 2}, want: 2},
+		"only the first is up to date":     {lags: [4]duty.Slot{0, 2, 2, 2}, want: 2}, // the others see just what they do in the case above
+		"one more is up to date":           {lags: [4]duty.Slot{0, 2, 2, 0}, want: 1},
+		"one more is, and another is dead": {lags: [4]duty.Slot{0, 2, 2, 0}, dead: 3, want: 1},
+		"all skip a late block":            {skips: 1, want: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newProposal(t, 4, 0)

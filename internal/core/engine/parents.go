@@ -6,12 +6,12 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file keeps a leader whose node lags from having a block signed on an old parent, which the chain would orphan.
+// This file keeps a leader whose node lags, or is on a fork, from having a block signed that the chain would orphan.
 //
 // Such a block is hearsay, and never invalid: the members' nodes differ, and all must sign what is decided.
 // So it takes the votes of f+1 members that see nothing wrong with its parent.
 
-var errOldParent = errors.New("the block skips one that our node has imported")
+var errOtherParent = errors.New("the block's parent is not our node's head")
 
 // parentBasis is all that a block's parent is judged by, beside our own block.
 type parentBasis struct {
@@ -23,25 +23,27 @@ func (a *agreement) parentBasis() parentBasis {
 	return parentBasis{a.heads.before(a.id.Slot), int(a.round()) > a.voters.F()+1}
 }
 
-// hasOldParent reports whether a value is a block whose parent is older than our node's head, or on another branch.
+// doubtsParent reports whether a value is a block whose parent is not our node's head.
 // A node may skip a late block on purpose, so the parent of our own block always passes.
-func (a *agreement) hasOldParent(value duty.Value) bool {
+func (a *agreement) doubtsParent(value duty.Value) bool {
 	parent, isBlock := parentOf(value)
 	if !isBlock {
 		return false
 	}
 	basis := a.parentBasis()
 	own, built := parentOf(a.view.Own)
-	if basis.lenient || basis.head == (Head{}) || parent == basis.head.Root || built && parent == own {
-		return false
-	}
-	// A parent that our node has not named may be newer than its head, if a slot lies between.
-	return a.heads.index(parent) >= 0 || basis.head.Slot+1 == a.id.Slot
+	return !basis.lenient && basis.head != (Head{}) && parent != basis.head.Root && (!built || parent != own)
 }
 
-// leaderLags reports whether the present proposal has an old parent, and our own block shows that there is a better one.
+// leaderLags reports whether the present proposal's parent is older than our node's head, or on another branch,
+// and our own block shows that there is a better one.
+// A parent that our node has not named may be newer than its head, if a slot lies between. We then stay for f+1 votes.
 func (a *agreement) leaderLags() bool {
-	return a.view.Own != nil && !a.consensus.Phase().Proposed && a.hasOldParent(a.proposedOutline())
+	if a.view.Own == nil || a.consensus.Phase().Proposed || !a.doubtsParent(a.proposedOutline()) {
+		return false
+	}
+	parent, _ := parentOf(a.proposedOutline())
+	return a.heads.index(parent) >= 0 || a.parentBasis().head.Slot+1 == a.id.Slot
 }
 
 // reviewParents has the blocks judged again, if the basis for their parents has changed.

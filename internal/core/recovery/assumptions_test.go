@@ -8,7 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
-// In each of these an honest member votes twice in an epoch, and so counts as Byzantine.
+// Each of these breaks an assumption. In the marked ones, an honest member then signs a conflict.
 
 func (o *operator) expectNoSecondVote(s duty.Slot, source duty.Epoch) {
 	o.t.Helper()
@@ -42,7 +42,6 @@ func TestASnapshotOfUnderASecondVotesOnce(t *testing.T) {
 }
 
 func TestARestoredDiskThatIsVouchedForVotesOnce(t *testing.T) {
-	known.Bug(t, "S1345", "it may vote again in epoch 5")
 	o := keeper(t, 49)
 	old := o.image()
 	o.runTo(52, time.Second)
@@ -51,5 +50,64 @@ func TestARestoredDiskThatIsVouchedForVotesOnce(t *testing.T) {
 	o.start(old)
 	o.runTo(55, time.Second)
 	o.do(o.Vouch)
+	o.expectNoSecondVote(55, 4)
+}
+
+// Its node has since gone back to an old source.
+func TestARestoredDiskThatIsVouchedForSurroundsNoVote(t *testing.T) {
+	known.Bug(t, "S1345", "it may surround its vote of epoch 5")
+	o := keeper(t, 49)
+	old := o.image()
+	o.runTo(52, time.Second)
+	o.plans(52, 4)
+	o.signs(52, 4)
+	o.start(old)
+	o.runTo(65, time.Second)
+	o.refuses(65, 1)
+	if o.do(o.Vouch); o.Guard.Allows(o.validator(0), 65, o.vote(65, 1)) == nil {
+		t.Fatal("it may surround its vote of epoch 5")
+	}
+}
+
+// Each process has a copy of the folder, and owns the epochs after its start.
+func TestAnOperatorThatRunsTwiceVotesOnce(t *testing.T) {
+	known.Bug(t, "S1886", "it may vote again in epoch 5")
+	o, twin := owner(t, 45), newOperator(t, 45, midSlot)
+	twin.start(o.image())
+	o.runTo(52, time.Second)
+	o.plans(52, 3)
+	o.signs(52, 3)
+	twin.runTo(52, time.Second)
+	twin.expectNoSecondVote(52, 3)
+}
+
+// The pool's vouch is a mandate, so whoever has the guardian's key can give it.
+func TestARestoredDiskThatTheGuardianVouchesForSurroundsNoVote(t *testing.T) {
+	known.Bug(t, "S1888", "it may surround its vote of epoch 5")
+	o := keeper(t, 49)
+	old := o.image()
+	o.runTo(52, time.Second)
+	o.plans(52, 4)
+	o.signs(52, 4)
+	o.start(old)
+	o.runTo(65, time.Second)
+	o.refuses(65, 1)
+	if o.poolVouches(6); o.Guard.Allows(o.validator(0), 65, o.vote(65, 1)) == nil {
+		t.Fatal("it may surround its vote of epoch 5")
+	}
+}
+
+// All clocks are right, but the confirmed genesis is seven slots late.
+func TestAnOldDiskWithAWrongChainSpecVotesOnce(t *testing.T) {
+	known.Bug(t, "S1891", "it may vote again in epoch 5")
+	o := owner(t, 49)
+	old := o.image()
+	o.runTo(55, time.Second)
+	o.plans(55, 4)
+	o.signs(55, 4)
+	late := 7 * o.chain.SlotLength
+	o.chain = &duty.Chain{Genesis: o.chain.Genesis.Add(late), SlotLength: o.chain.SlotLength, SlotsPerEpoch: o.chain.SlotsPerEpoch}
+	o.start(old)
+	o.run(late)
 	o.expectNoSecondVote(55, 4)
 }

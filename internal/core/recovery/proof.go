@@ -93,7 +93,7 @@ func (m *Machine) countsAsStartedIn(v *cluster.Validator) duty.Epoch {
 	return min(max(s.doubt, m.Guard.LastPlanned(v)), s.startEpoch)
 }
 
-// mayOwn reports whether this process owns an epoch for any validator, vouches apart.
+// mayOwn reports whether this process owns an epoch for any validator.
 func (m *Machine) mayOwn(epoch duty.Epoch) bool {
 	return epoch >= m.since.firstOwned || epoch > m.since.doubt && !m.Chain.RulesIn(epoch).HashBased
 }

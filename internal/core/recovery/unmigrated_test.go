@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
@@ -38,10 +39,15 @@ func TestBeforeTheMigrationViewsPassOnlyAKeyInRecentUse(t *testing.T) {
 	idle.refuses(75, 6)
 	expect(t, "those that await the migration", idle.State().AwaitMigration, 1)
 
-	view.Head = slashing.Head{Opened: true} // but the view is still from before that
+	migrated := map[tbls.PublicKey]bool{idle.validator(0).PublicKey: true}
+	view.Head, view.Migrated = slashing.Head{Opened: true}, migrated // but the view is still from before that
 	idle.hearsView(view, 2, 3)
 	idle.refuses(75, 6)
-	view.HasOpening = true
+	view.HasOpening, view.Migrated = true, nil // its log lacks the key
+	idle.hearsView(view, 2, 3)
+	idle.refuses(75, 6)
+	expect(t, "those that await a migration that is over", idle.State().AwaitMigration, 0)
+	view.Migrated = migrated
 	idle.hearsView(view, 2, 3)
 	idle.allows(75, 6, nil)
 }
@@ -153,4 +159,16 @@ func TestAnOpeningEndsALeftOutMoveButNotItsRepeatOnTheLane(t *testing.T) {
 	}
 	o.changeValidator(func(v *cluster.Validator) { v.OfOldLog = false })
 	expect(t, "whether the lane's generation may", o.Guard.Cleared(o.validator(0)), true)
+}
+
+// Holders that have lost their pool's definition could otherwise restart in turn, and pass each other.
+func TestAStartWithNoDefinitionHasNoLease(t *testing.T) {
+	o := unmigrated(t, 33)
+	expect(t, "the vote", o.Guard.Record(o.validator(0), 35, o.vote(35, 2)), nil)
+	o.runTo(40, midSlot)
+	o.refuses(45, 3)
+	o.hearsPlan(45, 3, 2, 3, 4)
+	expect(t, "whether it may plan", o.Guard.Cleared(o.validator(0)), false)
+	o.hearsView(closedLane(4))
+	expect(t, "whether it may once it has read the lane", o.Guard.Cleared(o.validator(0)), true)
 }

@@ -18,17 +18,19 @@ func TestVouchingTakesTheDisksWordUntilTheNextStart(t *testing.T) {
 	o.refuses(55, 1)
 	o.do(o.Vouch)
 	o.expectStart(53)
-	o.refuses(55, 1) // the disk shows that source 2 was confirmed
-	o.plans(55, 2)
-	o.sees(56, 2)
+	o.refuses(55, 2) // the start epoch
+	o.runTo(60, midSlot)
+	o.refuses(65, 1) // the disk shows that source 2 was confirmed
+	o.plans(65, 2)
+	o.sees(66, 2)
 	o.do(o.Vouch)
-	o.allows(56, 2, slashing.ErrOffPlan)
+	o.allows(66, 2, slashing.ErrOffPlan)
 
-	o.runTo(63, midSlot)
+	o.runTo(73, midSlot)
 	o.stall(time.Minute)
-	o.refuses(69, 2)
-	o.runTo(70, midSlot)
-	o.refuses(75, 2)
+	o.refuses(79, 2)
+	o.runTo(80, midSlot)
+	o.refuses(85, 2)
 }
 
 func TestVouchingDropsAPlanThatWasNeverUsed(t *testing.T) {
@@ -117,7 +119,8 @@ func TestAVouchIsRefusedForAnEmptiedStoreUntilItHasAVote(t *testing.T) {
 	o.start(o.image())
 	o.do(o.Vouch)
 	expect(t, "validators refused", o.State().VouchRefused, 1) // validator 1 has not voted
-	o.plans(85, 4)
+	o.runTo(90, midSlot)
+	o.plans(95, 4)
 }
 
 // The store that was lost may have held a plan of ours for the same epoch.
@@ -156,5 +159,8 @@ func TestAVouchWaitsUntilTheStartEpochHasBegun(t *testing.T) {
 	o.do(o.Vouch)
 	expect(t, "the report for epoch 5", o.report().Reports[0].LowestSource, 5)
 	o.runTo(61, midSlot)
-	o.plans(61, 1)
+	o.sees(61, 1)
+	expect(t, "that report in epoch 6", o.report().Reports[0].LowestSource, 1)
+	o.runTo(71, midSlot)
+	o.plans(71, 1)
 }

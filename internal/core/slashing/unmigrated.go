@@ -9,7 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file has what more the start check asks of a generation from a pool's old log, until that pool is migrated.
+// This file has what more the start check asks of a generation from a pool's old log, until its key is migrated.
 // Restored witnesses or a takeover can hide a move from that log, and the migration can halt a key at any time.
 
 // idleEpochs is for how many epochs a plan or a vote shows that a key is still ours.
@@ -67,8 +67,12 @@ func (g *Guard) TrustsViews(v *cluster.Validator) bool {
 }
 
 func (g *Guard) trustsViews(v *cluster.Validator) bool {
-	if !v.OfOldLog || g.views[v.Pool].HasOpening {
+	view := g.views[v.Pool]
+	if !v.OfOldLog || view.HasOpening && view.Migrated[v.PublicKey] {
 		return true
+	}
+	if view.LacksOurEntries {
+		return false
 	}
 	tookOfficeLately := v.LowWatermark.Target+idleEpochs >= g.startEpoch
 	return tookOfficeLately || g.plannedLately(v) || g.wasNeverActive(v)
@@ -97,12 +101,12 @@ func (g *Guard) mayBeHalted(v *cluster.Validator) bool {
 		return false
 	}
 	head := g.views[v.Pool].Head
-	if head.Opened || head.Epoch+1 >= g.latestEpoch {
+	if head.Epoch+1 >= g.latestEpoch {
 		return false
 	}
 	if head.HasLeaseEnded(g.latestEpoch) {
 		return true
 	}
 	isVouched := g.vouchedIn[v.Pool]+1 >= g.latestEpoch
-	return !isVouched && g.store.Watermark(v.PublicKey).Target+idleEpochs <= g.latestEpoch
+	return !head.Opened && !isVouched && g.store.Watermark(v.PublicKey).Target+idleEpochs <= g.latestEpoch
 }

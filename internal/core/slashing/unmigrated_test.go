@@ -106,3 +106,46 @@ func TestAQueuedKeyPassesAtAMemberWithNoActiveKey(t *testing.T) {
 		t.Error("the views do not pass the queued key")
 	}
 }
+
+// The disk is an image from epoch 5. The other pool has migrated, so its key plans at once after each start.
+func TestAnotherPoolsPlansAndOpeningPassNoKeyOnADiskThatHasRested(t *testing.T) {
+	disk, opened := memdisk.New(), shared
+	opened.HasOpening, opened.Head, opened.Migrated = true, slashing.Head{Opened: true}, map[tbls.PublicKey]bool{{1}: true}
+	other := &cluster.Validator{Pool: [32]byte{0xff}, OfOldLog: true, Operators: members, PublicKey: tbls.PublicKey{1}}
+	queued := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: members, PublicKey: tbls.PublicKey{2}}
+	active := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: members, PublicKey: tbls.PublicKey{3}}
+	for _, start := range []duty.Epoch{2, 4, 10, 12} {
+		store := openStore(t, disk)
+		guard := slashing.NewGuard(store, decimalChain)
+		guard.NoteStart(start)
+		guard.SetView(tidewell, shared)
+		guard.SetView(other.Pool, opened)
+		if start == 2 {
+			store.NoteNewShare(queued.PublicKey, 0)
+			store.NoteNewShare(active.PublicKey, 0)
+		}
+		plan := slashing.Plan{Slot: decimalChain.FirstSlot(start + 1), Source: start}
+		if guard.Cleared(queued) != (start < 10) || guard.WritePlan(active, plan) != (start < 10) || !guard.WritePlan(other, plan) {
+			t.Errorf("after the start in epoch %d, the views pass the queued key: %v, the active one: %v, and the other pool's: %v",
+				start, guard.Cleared(queued), guard.Cleared(active), guard.Cleared(other))
+		}
+		if err := errors.Join(guard.Commit(), store.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// The keys have only just taken office. But that is true at a young image of a left-out key's former member too.
+func TestAnOpeningThatLacksOurEntriesPassesOnlyTheKeysThatItsLogHas(t *testing.T) {
+	guard, view := slashing.NewGuard(openStore(t, memdisk.New()), decimalChain), shared
+	kept := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: members, PublicKey: tbls.PublicKey{1}}
+	leftOut := &cluster.Validator{Pool: tidewell, OfOldLog: true, Operators: members, PublicKey: tbls.PublicKey{2}}
+	ofLane := &cluster.Validator{Pool: tidewell, Operators: members, PublicKey: tbls.PublicKey{3}}
+	view.Head, view.HasOpening, view.Migrated = slashing.Head{Opened: true}, true, map[tbls.PublicKey]bool{kept.PublicKey: true}
+	for _, view.LacksOurEntries = range []bool{false, true} {
+		if guard.SetView(tidewell, view); !guard.Cleared(kept) || !guard.Cleared(ofLane) || guard.Cleared(leftOut) == view.LacksOurEntries {
+			t.Errorf("it lacks our entries: %v, and passes the kept key: %v, the lane's: %v, and the left-out one: %v",
+				view.LacksOurEntries, guard.Cleared(kept), guard.Cleared(ofLane), guard.Cleared(leftOut))
+		}
+	}
+}

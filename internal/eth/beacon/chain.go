@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -69,9 +70,14 @@ type Claim struct {
 // Require fixes the client's chain, and must come before any request but ReadClaims.
 // A node of another network is not used. Nor is a node by which slots or epochs begin at other times.
 // What a node says of the rest of the chain spec is ignored.
+// The chain has no forks yet, so after a repeat each node must show its own again.
 func (c *Client) Require(network duty.Network, spec duty.ChainSpec) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for _, n := range c.nodes() {
+		n.update(func(h *health) { h.admitted = false })
+	}
+	c.hasAwaited.Store(false)
 	c.spec = spec
 	c.chain.Store(duty.NewChain(network, spec))
 }
@@ -106,8 +112,9 @@ func (c *Client) TakeNodesWord(ctx context.Context) error {
 }
 
 // Chain returns the chain that Require has fixed, once a node has agreed with it and named its forks.
-// It is the same chain every time, and Follow keeps its forks current.
+// It is the same chain every time, and Reexamine keeps its forks current.
 func (c *Client) Chain(ctx context.Context) (*duty.Chain, error) {
+	c.awaitFirstNode(ctx)
 	chain, err := ask(ctx, c, func(context.Context, *node) (*duty.Chain, error) { return c.chain.Load(), nil })
 	mayBeOurs := func(n *node) bool { return !errors.Is(n.snapshot().problem, errOtherNetwork) }
 	if err != nil && !slices.ContainsFunc(c.nodes(), mayBeOurs) {
@@ -116,12 +123,37 @@ func (c *Client) Chain(ctx context.Context) (*duty.Chain, error) {
 	return chain, err
 }
 
+// TakeFirstNodesForks is for a caller that acts on the forks at once, and cannot leave them to Follow. Chain then waits for
+// the first node, since a nearer fallback may not be upgraded. Call it before any request.
+func (c *Client) TakeFirstNodesForks() { c.awaitsFirst = true }
+
+// awaitFirstNode waits only once for each Require, and leaves half of ctx's time to the fallbacks.
+func (c *Client) awaitFirstNode(ctx context.Context) {
+	nodes, patience := c.nodes(), 3*time.Second
+	if !c.awaitsFirst || len(nodes) == 1 || c.hasAwaited.Swap(true) {
+		return
+	}
+	if deadline, bounded := ctx.Deadline(); bounded {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = c.admit(ctx, nodes[0]) // the next request reports a failure
+}
+
 // admit returns why a node may not be used. It has to show its chain again after each loss of contact.
 func (c *Client) admit(ctx context.Context, n *node) error {
 	if n.snapshot().admitted {
 		return nil
 	}
 	return c.examine(ctx, n)
+}
+
+// Reexamine reads each node's chain and forks again, so that a wrong or old schedule does not last.
+// Follow calls it once an epoch, and so must any other lasting user. Other requests report a node's failures.
+func (c *Client) Reexamine(ctx context.Context) {
+	nodes := c.nodes()
+	fanout.Over(len(nodes), len(nodes), func(i int) { _ = c.examine(ctx, nodes[i]) })
 }
 
 // examine holds a node's chain against ours, and reads the node's forks.

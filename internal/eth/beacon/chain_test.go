@@ -46,7 +46,9 @@ func TestForkSchedules(t *testing.T) {
 			s := spec{SlotSeconds: 12, SlotsPerEpoch: 32, Deneb: &deneb, Electra: &electraVersion, Fulu: &fuluVersion}
 			for i, forks := range test.nodes {
 				claim := ok(newClaim(genesis{Time: 1}, s, forks))
-				c.Require(claim.Network, claim.Spec)
+				if i == 0 {
+					c.Require(claim.Network, claim.Spec)
+				}
 				c.nodes()[i].health = health{admitted: true, forks: claim.forks}
 			}
 			c.chooseForks()

@@ -6,6 +6,7 @@ package beacon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,9 @@ type Client struct {
 
 	omissions       omissions
 	payloadDeadline atomic.Pointer[payloadDeadline] // of the last slot that was asked about
+
+	awaitsFirst bool // from TakeFirstNodesForks
+	hasAwaited  atomic.Bool
 
 	chain      atomic.Pointer[duty.Chain]
 	mu         sync.Mutex
@@ -115,11 +119,17 @@ func (c *Client) submitConfirmed(ctx context.Context, send func(context.Context,
 	case <-time.After(c.patience()):
 	case <-ctx.Done():
 	}
-	if preferred.snapshot().problem != nil {
+	if err == nil || preferred.snapshot().problem != nil {
 		return nil
 	}
-	return err
+	return fmt.Errorf("%w; %w", err, errTakenElsewhere)
 }
+
+// These keep an error from being a refusal of all nodes: see IsRefusal.
+var (
+	errTakenElsewhere = errors.New("but a fallback says that it has taken it")
+	errNotAwaited     = errors.New("a node that had a problem before has not answered yet")
+)
 
 // each calls put for all nodes at once, and returns when one succeeds. The others get until ctx's deadline.
 // Once every healthy node has failed, those that had a problem before get only a moment more.
@@ -160,7 +170,7 @@ func (c *Client) each(ctx context.Context, put func(context.Context, *node) erro
 				}
 			}
 		case <-impatient:
-			return errors.Join(errs...)
+			return errors.Join(append(errs, errNotAwaited)...)
 		case <-ctx.Done():
 			return errors.Join(append(errs, ctx.Err())...)
 		}

@@ -39,6 +39,11 @@ func (e Endpoint) Post(ctx context.Context, client *http.Client, message []byte,
 	return answer.StatusCode, body, nil
 }
 
+// Equal also compares the headers, as their files were when each endpoint was parsed.
+func (e Endpoint) Equal(other Endpoint) bool {
+	return e.at.typed == other.at.typed && e.at.equal(other.at)
+}
+
 // Mask blots out the secrets that an answer repeats.
 func (e Endpoint) Mask(answer []byte) []byte { return e.at.mask(answer) }
 

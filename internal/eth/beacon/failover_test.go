@@ -219,3 +219,37 @@ func TestOvertakenRequestSharesNothingWithTheAnswer(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestAStuckSpareDoesNotOvertakeAHealthyNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		spare, first func(*health)
+		fails        error
+		want         int
+	}{
+		"a sound spare":       {spare: func(*health) {}, want: 1},
+		"an old head":         {spare: func(h *health) { h.head = 1 }},
+		"no execution client": {spare: func(h *health) { h.head, h.noExecution = h.head-1, true }},
+		"the first fails":     {spare: func(h *health) { h.head = 1 }, fails: errSyncing, want: 1},
+		"both have old heads": {spare: func(h *health) { h.head = 1 }, first: func(h *health) { h.head = 2 }, want: 1},
+	} {
+		several(t, 2, func(r *rig) {
+			r.follow()
+			r.at(9.2, func() {})
+			nodes := r.client.nodes()
+			if nodes[1].update(test.spare); test.first != nil {
+				nodes[0].update(test.first)
+			}
+			id, err := ask(r.t.Context(), r.client, func(_ context.Context, n *node) (int, error) {
+				if n.id == 0 {
+					time.Sleep(3 * testHedge)
+					return 0, test.fails
+				}
+				return n.id, nil
+			})
+			if err != nil || id != test.want {
+				t.Errorf("%s: node %d has answered: %v", name, id, err)
+			}
+			time.Sleep(3 * testHedge)
+		})
+	}
+}

@@ -81,6 +81,7 @@ type WinningBid struct {
 	Builder      uint64       `json:"builder_index,string"`
 	Gwei         uint64       `json:"value,string"`             // which the chain takes from the builder's stake
 	PaymentGwei  uint64       `json:"execution_payment,string"` // which the builder only promises
+	IsSigned     bool         `json:"-"`                        // a self-built block's is not
 }
 
 // Body reads a block. It asks for a form without the payload, which a node would have to fetch from its execution node.
@@ -119,7 +120,10 @@ func parseBody(answer []byte) (duty.Slot, Body, error) {
 				Header struct {
 					Hash duty.Root `json:"block_hash"`
 				} `json:"execution_payload_header"`
-				Bid struct{ Message *WinningBid } `json:"signed_execution_payload_bid"`
+				Bid struct {
+					Message   *WinningBid
+					Signature string
+				} `json:"signed_execution_payload_bid"`
 			}
 		}
 	}](answer)
@@ -131,6 +135,7 @@ func parseBody(answer []byte) (duty.Slot, Body, error) {
 	body := Body{duty.Graffiti(read.Graffiti), read.Header.Hash, read.Bid.Message, bits}
 	if body.Bid != nil {
 		body.Payload = body.Bid.Payload
+		body.Bid.IsSigned = strings.TrimRight(read.Bid.Signature, "0") != "0xc" // the point at infinity
 	}
 	return signed.Message.Slot, body, err
 }
@@ -145,6 +150,7 @@ func parseIzarBody(answer []byte) (duty.Slot, Body, error) {
 	bid := &WinningBid{
 		Payload: duty.Root(read.BlockHash), Parent: duty.Root(read.ParentBlockHash), FeeRecipient: duty.Address(read.FeeRecipient),
 		Builder: uint64(read.BuilderIndex), Gwei: uint64(read.Value), PaymentGwei: uint64(read.ExecutionPayment),
+		IsSigned: block.Body.SignedExecutionPayloadBid.Signature != izar.Signature{},
 	}
 	return duty.Slot(block.Slot), Body{duty.Graffiti(block.Body.Graffiti), bid.Payload, bid, nil}, nil
 }

@@ -144,14 +144,12 @@ func (f *follower) repeat(
 	}
 }
 
-// reexaminer returns a job that reads each node's chain and forks again, so that a wrong schedule does not last.
+// reexaminer returns Reexamine as a job.
 func (f *follower) reexaminer() func(context.Context) error {
 	begun := false // at first, each node is examined as it is admitted
 	return func(ctx context.Context) error {
 		if begun {
-			nodes := f.client.nodes()
-			// A node's stream reports its failures.
-			fanout.Over(len(nodes), len(nodes), func(i int) { _ = f.client.examine(ctx, nodes[i]) })
+			f.client.Reexamine(ctx)
 		}
 		begun = true
 		return nil

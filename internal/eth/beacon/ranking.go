@@ -177,13 +177,30 @@ func askWithPatience[T any](ctx context.Context, c *Client, patience time.Durati
 	if nodes := c.nodes(); len(nodes) == 1 {
 		return put(ctx, nodes[0])
 	}
-	return hedged(ctx, c.ranked(), c.hedgeDelay(), patience, put)
+	return hedgedUnless(ctx, c.ranked(), c.hedgeDelay(), patience, put, c.trails)
+}
+
+// trails reports whether a node has an old head or no execution client, and a healthy one has a newer head.
+func (c *Client) trails(n, other *node) bool {
+	seen, ahead, chain := n.snapshot(), other.snapshot(), c.chain.Load()
+	if chain == nil || seen.head == 0 && seen.inSyncBefore == 0 || seen.head >= ahead.head {
+		return false
+	}
+	present, _ := chain.SlotAt((*c.wall.Load())())
+	return (seen.noExecution || !seen.hasRecentHead(present)) && ahead.problem == nil && !ahead.noExecution && ahead.hasRecentHead(present)
 }
 
 // hedged asks the first node, and brings in the next whenever one fails or all so far have been silent for a moment.
 // While hedged waits for a silent node, it asks the nodes that failed again.
 // It takes an answer once every node before that one has failed, or once its patience has run out.
 func hedged[T any](ctx context.Context, nodes []*node, moment, patience time.Duration, put question[T]) (T, error) {
+	return hedgedUnless(ctx, nodes, moment, patience, put, func(_, _ *node) bool { return false })
+}
+
+// hedgedUnless is hedged, but its patience does not run out for a node that the answering one trails.
+func hedgedUnless[T any](
+	ctx context.Context, nodes []*node, moment, patience time.Duration, put question[T], trails func(n, other *node) bool,
+) (T, error) {
 	type reply struct {
 		rank  int
 		value T
@@ -228,13 +245,20 @@ func hedged[T any](ctx context.Context, nodes []*node, moment, patience time.Dur
 				best = &r
 			}
 		}
-		if best == nil || patienceEnds != nil && slices.Contains(errs[:best.rank], nil) {
+		if best == nil {
 			continue
 		}
+		var silent []*node
 		for rank, n := range nodes[:best.rank] {
 			if errs[rank] == nil {
-				n.markOvertaken()
+				silent = append(silent, n)
 			}
+		}
+		if slices.ContainsFunc(silent, func(n *node) bool { return patienceEnds != nil || trails(nodes[best.rank], n) }) {
+			continue
+		}
+		for _, n := range silent {
+			n.markOvertaken()
 		}
 		return best.value, nil
 	}

@@ -67,6 +67,10 @@ func New(address string, cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("an execution node's address has the form of a beacon node's: %w", err)
 	}
+	return newClient(endpoint, cfg), nil
+}
+
+func newClient(endpoint beacon.Endpoint, cfg Config) *Client {
 	if cfg.Sockets == nil {
 		cfg.Sockets = sockets.TCP
 	}
@@ -76,11 +80,21 @@ func New(address string, cfg Config) (*Client, error) {
 		Transport:     transport,
 		Timeout:       requestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}, nil
+	}}
 }
 
 // Name returns the node's host and port, which are no secret.
 func (c *Client) Name() string { return c.endpoint.Name }
+
+// Anew returns a client of the same node, with the same headers, that has learnt nothing yet and asks consensus for the chain id.
+func (c *Client) Anew(consensus *beacon.Client) *Client {
+	cfg := c.cfg
+	cfg.ChainID = consensus.ChainID
+	return newClient(c.endpoint, cfg)
+}
+
+// IsSameAs reports whether two clients reach the same node in the same way.
+func (c *Client) IsSameAs(other *Client) bool { return c.endpoint.Equal(other.endpoint) }
 
 // Close drops the connections that are not in use.
 func (c *Client) Close() { c.http.CloseIdleConnections() }

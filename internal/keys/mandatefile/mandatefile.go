@@ -38,6 +38,8 @@ type File struct {
 	RevokesSome bool `codec:"102,revokes_some"`
 	// WholeTopUp says that the mandates name all validators of a top-up. They leave out those that the log allows already.
 	WholeTopUp bool `codec:"103,whole_top_up"`
+	// PartOfTopUp says that they do not. A draft of v0.3.0 has neither.
+	PartOfTopUp bool `codec:"104,part_of_top_up"`
 	// DeadEnd comes with a draft of `pool migrate`. The guardian signs it too, and `pool apply` puts it into the epilogue.
 	DeadEnd *poollog.Decided `codec:"110,dead_end"`
 	// Backer comes with a draft that opens moves. It never enters the log, so a thief of the hot key lacks it.

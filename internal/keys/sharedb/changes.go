@@ -95,12 +95,31 @@ func (d *difference) touchedPending() []manifest.Digest {
 
 // dropsOtherSecrets reports whether a secret goes that lies in the records, where only a rewrite erases it.
 func (d *difference) dropsOtherSecrets() bool {
-	goes := func(before, after *izarkey.Holding) bool { return before != nil && after != before }
 	return slices.ContainsFunc(d.touchedValidators(), func(key tbls.PublicKey) bool {
 		return goes(d.before.Validators[key].Izar, d.news.Validators[key].Izar)
 	}) || slices.ContainsFunc(d.touchedPending(), func(digest manifest.Digest) bool {
 		return goes(d.before.Pending[digest].Izar, d.news.Pending[digest].Izar)
 	})
+}
+
+func goes(before, after *izarkey.Holding) bool { return before != nil && after != before }
+
+// withoutOtherSecrets returns the earlier state, less each secret that dropsOtherSecrets finds.
+func (d *difference) withoutOtherSecrets() *Contents {
+	c := d.before.Clone()
+	for _, key := range d.touchedValidators() {
+		if v := c.Validators[key]; goes(v.Izar, d.news.Validators[key].Izar) {
+			v.Izar = nil
+			c.Validators[key] = v
+		}
+	}
+	for _, digest := range d.touchedPending() {
+		if p := c.Pending[digest]; goes(p.Izar, d.news.Pending[digest].Izar) {
+			p.Izar = nil
+			c.Pending[digest] = p
+		}
+	}
+	return c
 }
 
 func compare[K comparable, V any](before, after map[K]V) (different map[K]V, gone []K) {

@@ -181,7 +181,20 @@ func (db *DB) saveNext(c *Contents) error {
 			}
 		}
 	}
-	return save(db.file.Rewrite, c.whole())
+	return db.rewrite(c, size)
+}
+
+// rewrite leaves something to restore for a copier that has taken the file's size, and opens the new file.
+func (db *DB) rewrite(c *Contents, size int) error {
+	err := save(func(whole *vault.Change) error { return db.file.RewriteWithin(size, whole) }, c.whole())
+	if !errors.Is(err, vault.ErrLonger) {
+		return err
+	}
+	before := differenceOf(db.Contents(), c).withoutOtherSecrets()
+	earlier, change := before.whole(), differenceOf(before, c).change()
+	defer clear(earlier.Added)
+	defer clear(change.Added)
+	return db.file.RewriteAfter(earlier, change)
 }
 
 func save(write func(*vault.Change) error, change *vault.Change) error {

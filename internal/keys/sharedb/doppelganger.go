@@ -29,7 +29,7 @@ const (
 	// on may be our own committee's, so 2f+1 members can still pass the key.
 	DoppelgangerDetected DoppelgangerState = 2
 	// DoppelgangerPassed may sign. Either the sharing is no import, or was imported before genesis, or two whole epochs in
-	// a row were quiet, or f+1 members say that they were.
+	// a row were quiet, or enough members say that they were.
 	DoppelgangerPassed DoppelgangerState = 3
 )
 
@@ -44,6 +44,17 @@ func (d DoppelgangerCheck) SawAnother() bool {
 	return d.State == DoppelgangerDetected && d.Epoch < d.OwnFrom
 }
 
+// SetCheck notes how far an import's check has come by this release's rules.
+func (s *CertifiedShare) SetCheck(check DoppelgangerCheck) {
+	s.Doppelganger, s.FirmPass, s.Seconded = check, check.Passed(), false
+}
+
+// AwaitsSeconding reports whether an earlier release has passed our share of an import, and we do not know yet that 2f+1
+// members have. Until then our verdict is of little use to a member that has missed the check.
+func (s *CertifiedShare) AwaitsSeconding() bool {
+	return s.Share != nil && s.Imported() && s.Doppelganger.Passed() && !s.FirmPass && !s.Seconded
+}
+
 // noteChecks sets the checks that follow from a certificate which has just been added.
 func (v *ValidatorShares) noteChecks(cert Backed, beforeGenesis bool) {
 	digest := cert.Digest()
@@ -53,19 +64,18 @@ func (v *ValidatorShares) noteChecks(cert Backed, beforeGenesis bool) {
 		case cert.Logged.Kind == poolstate.Reshare && cert.LastImport <= s.Generation && s.Generation <= cert.Generation:
 			// A member deals only shares that have passed, and none from before a later import. So a resharing says that
 			// f+1 honest checks have passed. A stop says no such thing: the owner may stop a key because it is live elsewhere.
-			s.Doppelganger = Passed
+			s.Doppelganger, s.Seconded = Passed, s.Imported()
 		case s.Digest() != digest:
 		case cert.Logged.Kind == poolstate.Create || cert.Logged.Kind == poolstate.Stop:
 			s.Doppelganger = Passed
 		case beforeGenesis && cert.Floor().Target == 0: // the key cannot have run anywhere yet
-			s.Doppelganger = Passed
+			s.SetCheck(Passed)
 		default:
-			s.Doppelganger = checkOf(cert)
+			s.SetCheck(checkOf(cert))
 			if cert.OfOldLog {
 				s.skipLastVote()
 			} else {
-				const unchecked = DoppelgangerEpochs + sourceLag
-				s.LeastSource = max(s.Doppelganger.OwnFrom, unchecked) - unchecked
+				s.LeastSource = SourceBeforeCheck(s.Doppelganger.OwnFrom)
 			}
 		}
 	}
@@ -73,6 +83,12 @@ func (v *ValidatorShares) noteChecks(cert Backed, beforeGenesis bool) {
 
 // sourceLag is how far the source of the last unchecked vote lies before a check: that vote is an epoch before the check.
 const sourceLag = 2
+
+// SourceBeforeCheck returns the highest source of a vote from before the quiet epochs of a check that passes in an epoch.
+func SourceBeforeCheck(passesIn duty.Epoch) duty.Epoch {
+	const unchecked = DoppelgangerEpochs + sourceLag
+	return max(passesIn, unchecked) - unchecked
+}
 
 // SurroundNoVoteBefore raises the least source to that of any vote from before an epoch.
 func (s *CertifiedShare) SurroundNoVoteBefore(epoch duty.Epoch) {

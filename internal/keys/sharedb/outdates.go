@@ -7,7 +7,7 @@ import (
 )
 
 // Outdates reports whether nothing is lost if these contents take the place of a copy: each share of the copy is here
-// too, or is known to be of no more use, and so is each of its limits and imported histories.
+// too, or is known to be of no more use, and so is each of its limits, sightings and imported histories.
 // The final logs are by the pool's id, and may be missing.
 func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]Log) bool {
 	for name, theirs := range other.Limits {
@@ -27,6 +27,9 @@ func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]Log) bool 
 		}
 		for i := range v.Generations {
 			theirs := &v.Generations[i]
+			if c.lacksSighting(theirs) {
+				return false
+			}
 			if theirs.Share != nil && !c.keeps(theirs) && !c.hasErased(theirs) &&
 				!isFreed(logs[theirs.Pool].Final, &theirs.Sharing) {
 				return false
@@ -46,6 +49,16 @@ func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]Log) bool 
 func (c *Contents) keeps(s *CertifiedShare) bool {
 	ours := c.Validators[s.PublicKey].Find(s.Digest())
 	return ours != nil && ours.Share != nil && ours.LowWatermark.Covers(s.LowWatermark) && (ours.Superseded || !s.Superseded)
+}
+
+// lacksSighting reports whether a copy has seen our current import live elsewhere, and we have forgotten that.
+// A pass may have overruled the sighting, unless the vote was surely another's.
+func (c *Contents) lacksSighting(s *CertifiedShare) bool {
+	v, known := c.Validators[s.PublicKey]
+	if !known || s.Doppelganger.State != DoppelgangerDetected || v.Current().Share == nil || v.Current().CheckName() != s.CheckName() {
+		return false
+	}
+	return v.IsChecking() || v.Current().Doppelganger.Passed() && s.Doppelganger.SawAnother()
 }
 
 // hasErased goes by our oldest sharing. Erase drops all but the newest, so a share that we lack between two others is

@@ -30,3 +30,14 @@ func (c *Contents) HasShareOf(pool manifest.Digest) bool {
 	}
 	return false
 }
+
+// HeldPools returns each pool for which HasShareOf holds.
+func (c *Contents) HeldPools() map[manifest.Digest]bool {
+	pools := map[manifest.Digest]bool{}
+	for _, v := range c.Validators {
+		if newest := v.Newest(); newest.Share != nil {
+			pools[newest.Pool] = true
+		}
+	}
+	return pools
+}

@@ -52,11 +52,33 @@ func (n *network) boot(o *node) {
 		OnChain:         func(*duty.Chain) error { return nil },
 	})
 	p.driver.Start()
-	p.driver.Open(driver.Folder{Store: store, ShareDB: p, Links: p, CheckStart: p.checkStart})
+	folder := driver.Folder{Store: store, ShareDB: p, Links: p, CheckStart: p.checkStart}
+	if o.unfenced {
+		folder.Stamps, folder.RunsTwice = falseStamps{}, func() bool { return false }
+	}
+	p.driver.Open(folder)
 	for p.listener == nil {
 		n.runNext()
 	}
 }
+
+// falseStamps proves any disk, so that its operator owns the epoch of its start.
+type falseStamps struct{}
+
+func (falseStamps) Prove(context.Context) (_, tpm recovery.Match) {
+	return recovery.Match{}, recovery.Match{Matches: true}
+}
+
+func (falseStamps) Revoked() duty.Epoch        { return 0 }
+func (falseStamps) Place(duty.Epoch)           {}
+func (falseStamps) BearOut()                   {}
+func (falseStamps) Forget()                    {}
+func (falseStamps) NoteTwin()                  {}
+func (falseStamps) Waiting(time.Duration)      {}
+func (falseStamps) WasAway(time.Duration) bool { return false }
+func (falseStamps) NoteAbsence()               {}
+func (falseStamps) Disproved() bool            { return false }
+func (falseStamps) Expect(_, _ time.Duration)  {}
 
 func (p *process) newMachine(honest *engine.Engine, cfg engine.Config) engine.Machine {
 	n := p.network

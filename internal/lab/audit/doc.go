@@ -25,6 +25,11 @@
 //     clock is healthy and ahead.
 //   - The member kept what it had synced to disk, and a wrong clock was off by less than a slot.
 //
+// Nor does a start that the keeper proves. The duties that only its recovery keeps from being eligible are a group of
+// their own, of which 99% must land. That holds before Izar, for an absence of the worker alone of up to 50 s. Excepted are
+// a kill as an epoch begins, a start during an unproven one's wait, and any start after a `reshuffle`, or after the
+// member's `clock`, `twin`, `lie`, `bait` or fault of the disk. A start that only a TPM proves is still excused.
+//
 // A `clock` event is healthy if it is off by under 500 ms and under an eighth of a slot, and then excuses nothing. For
 // both bounds, an event's size is that of its own offset plus those of the operator's other offsets that overlap or meet
 // that event.

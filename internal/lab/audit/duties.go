@@ -37,6 +37,8 @@ type outcomes struct {
 	tally
 	possible, proposals, eligibleProposals group
 
+	afterProofs group // not eligible only for recoveries that a proven start does not need
+
 	izar izarOutcomes
 
 	busiest     uint32 // the operator with the most seats
@@ -71,6 +73,7 @@ func (r *run) judgeDuties() {
 	r.checkLiveness("eligible duties", o.eligible)
 	r.checkLiveness("stressed duties", o.stressed)
 	r.checkLiveness("eligible proposals", o.eligibleProposals)
+	r.checkLiveness("duties after proven starts", o.afterProofs)
 	r.judgeIzarDuties(&o.izar)
 	if first := o.firstWrongHead; 100*o.wrongHeads > o.heads {
 		r.find(WrongHead, "%d of the %d attestations that untroubled committees landed "+
@@ -113,6 +116,7 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 		o.izar.add(d.Kind, class, latency)
 	}
 	o.possible.addIf(class.Possible, latency)
+	o.afterProofs.addIf(class.Excuse == StillRecovering && r.isOwedAfterProofs(d, &owing.committee), latency)
 	o.add(eligible, stressed, latency)
 	o.withBusiest.addIf(eligible && slices.Contains(owing.Operators, o.busiest), latency)
 	o.proposals.addIf(d.Kind == record.Proposal, latency)

@@ -37,6 +37,10 @@ func (t *Timeline) classify(d record.Duty, members []uint32, conditions []condit
 	} else {
 		conditions = t.forLanes(d.Validator, members, conditions, d.Slot)
 	}
+	return t.classifyBy(d, members, conditions)
+}
+
+func (t *Timeline) classifyBy(d record.Duty, members []uint32, conditions []condition) Class {
 	switch f := tolerance(members); {
 	case count(conditions, faulty) > f:
 		return Class{Excuse: TooManyFaulty}

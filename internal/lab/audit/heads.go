@@ -73,6 +73,18 @@ func (t *Timeline) behind(operator uint32, s duty.Slot) bool {
 	return !t.hadBlock(operator, t.slots[s].Target, start) || t.tookOrphanForTarget(operator, s)
 }
 
+// LackedParent reports whether over f members were faulty or recovering for a slot, or had nodes that lacked the block
+// before it as it began. Their block may then have an old parent.
+func (t *Timeline) LackedParent(members []uint32, s duty.Slot) bool {
+	unable := 0
+	for k, now := range t.conditions(members, s) {
+		if now != healthy || !t.hadBlock(members[k], t.slots[s].Parent, t.cluster.StartMS(s)) {
+			unable++
+		}
+	}
+	return unable > tolerance(members)
+}
+
 // tookOrphanForTarget reports whether a node's head was its epoch's orphaned first block,
 // at any moment from just before the wait's end in slot s to the deadline.
 // A node whose head is an earlier orphan lacks the true target, and is behind already.

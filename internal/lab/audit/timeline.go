@@ -37,6 +37,7 @@ type absence struct {
 	backSlot        duty.Slot // the format's k: the slot that holds the moment one second after its end
 	recoveredBy     duty.Slot // from here on the source has moved far enough that the operator needs no peers
 	shortIfPrepared bool
+	provable        bool // the keeper must prove the start, unless an unproven one came just before
 }
 
 // NewTimeline reads only the clock and the block size from cluster. The faults must be on that clock.
@@ -97,7 +98,7 @@ func (t *Timeline) newAbsence(f scenario.Fault) absence {
 	}
 	backBeforeLastSlot := t.chain.EpochOf(back+1) == t.chain.EpochOf(t.slotAt(f.FromMS))
 	farOff := f.Do == scenario.Clock && slices.Concat(t.faults[f.Operator], t.healthyClocks).SkewMS(f) >= t.cluster.SlotMS
-	return absence{f.FromMS, back, recovered, backBeforeLastSlot && !f.LosesDisk() && !farOff}
+	return absence{f.FromMS, back, recovered, backBeforeLastSlot && !f.LosesDisk() && !farOff, t.isProvable(f)}
 }
 
 func (t *Timeline) slotAt(ms int64) duty.Slot {
@@ -153,6 +154,7 @@ type past struct {
 	prepared   bool      // for the current epoch, so that an absence can be short
 	begun      int       // how many of its absences have begun
 	longest    *absence  // of those that were not short, the one that ends last
+	doubtEnds  duty.Slot // the latest recoveredBy of its unproven starts
 	lastChance duty.Slot // the latest slot in which the member could have caught up
 }
 
@@ -193,7 +195,11 @@ func (t *Timeline) follow(operator uint32, members []uint32, p *past, s duty.Slo
 		p.prepared = false
 	}
 	for all := t.absences[operator]; p.begun < len(all) && all[p.begun].fromMS <= t.cluster.DueMS(s); p.begun++ {
-		if a := &all[p.begun]; !p.prepared || !a.shortIfPrepared {
+		a := &all[p.begun]
+		if !a.provable || t.slotAt(a.fromMS) < p.doubtEnds {
+			p.doubtEnds = max(p.doubtEnds, a.recoveredBy)
+		}
+		if !p.prepared || !a.shortIfPrepared {
 			if p.prepared = false; p.longest == nil || a.backSlot > p.longest.backSlot {
 				p.longest = a
 			}

@@ -50,6 +50,12 @@ func (w *World) ownProposer(s duty.Slot) (duty.ValidatorIndex, bool) {
 	return proposal.Validator, ours
 }
 
+// Orphans reports whether a block of ours is lost because it skips the canonical block before it.
+func (w *World) Orphans(header duty.Header) bool {
+	_, ours := w.ownProposer(header.Slot)
+	return ours && w.plan.OrphanOldParents && header.ParentRoot != w.Head(header.Slot-1)
+}
+
 // Land takes in a whole and validly signed block. Under own_blocks, the first one that is owed and in time becomes the head.
 // Land returns the block's arrival. It reads the clock under its lock, so that no View of a later moment can miss the block.
 func (w *World) Land(header duty.Header, now func() time.Duration) time.Duration {
@@ -64,7 +70,7 @@ func (w *World) LandSelfBuilt(header duty.Header, now func() time.Duration) time
 func (w *World) land(header duty.Header, selfBuilt bool, now func() time.Duration) time.Duration {
 	proposer, ours := w.ownProposer(header.Slot)
 	start := w.Start(header.Slot)
-	orphaned := ours && w.plan.OrphanOldParents && header.ParentRoot != w.Head(header.Slot-1)
+	orphaned := w.Orphans(header)
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
 	at := now().Truncate(time.Millisecond) // the record has whole milliseconds

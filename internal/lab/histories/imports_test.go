@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/pool/report"
 
@@ -144,9 +145,9 @@ func (w *world) resumeImports(d dice) {
 }
 
 // cannotRead reports whether a fault keeps a certificate's switch from a process. One whose clock is slow takes no block
-// from its future.
+// from over a slot in its future.
 func (p *process) cannotRead(c *manifest.Certificate) bool {
-	return p.readsBadly || p.liedTo || p.clock.Load() < 0 && p.logs.Final(c.Pool).Backs(c) != nil
+	return p.readsBadly || p.liedTo || time.Duration(p.clock.Load()) < -slotLength && p.logs.Final(c.Pool).Backs(c) != nil
 }
 
 // checkMembersAgree runs after the faults have ended, and before any command. A member has each import that an honest

@@ -71,19 +71,41 @@ func (j *judge) inSimulation(m *mutant, mutated subject) (string, error) {
 	return finding[0], mustPass(soak(j.unmutated, "--seeds", fmt.Sprint(to-from+1)), fmt.Sprintf("one of seeds %d to %d", from, to))
 }
 
-// inHistories goes on to later seeds, since a history does not replay exactly.
+// brokenRule matches the line of a failed history, and captures its seed.
+func brokenRule(rule string) string { return `seed (\d+): ` + rule + `: .*` }
+
+// inHistories goes on to later seeds, since a history does not replay exactly. A mutant can break another rule before it breaks its
+// own. That history must pass in the unmutated build, too, and the search goes on after it.
 func (j *judge) inHistories(m *mutant, mutated subject) (string, error) {
 	test := "TestHistories"
 	if m.leaving {
 		test = "TestHistoriesOfLeaving"
 	}
-	search := mutated.test(historiesPackage, test, 1, "-seed", m.history, "-histories", j.seeds, "-leaving", j.seeds)
-	finding, err := mustFail(search, `seed (\d+): `+m.broken+`: .*`)
-	if err != nil {
-		return "", fmt.Errorf("%s histories from %s: %w", j.seeds, m.history, err)
+	seed, errSeed := strconv.ParseUint(m.history, 10, 64)
+	count, errCount := strconv.ParseUint(j.seeds, 10, 64)
+	wanted, errRule := regexp.Compile(brokenRule(m.broken))
+	if err := errors.Join(errSeed, errCount, errRule); err != nil {
+		return "", err
 	}
-	control := j.unmutated.test(historiesPackage, test, 1, "-test.timeout=10m", "-seed", finding[1], "-histories", "1")
-	return "history with " + finding[0], mustPass(control, "history "+finding[1])
+	for end := seed + count; seed < end; seed++ {
+		left := fmt.Sprint(end - seed)
+		search := mutated.test(historiesPackage, test, 1, "-seed", fmt.Sprint(seed), "-histories", left, "-leaving", left)
+		failed, err := mustFail(search, `(?s)`+brokenRule(`[^:\n]+`))
+		if err != nil {
+			return "", fmt.Errorf("%s histories from %d: %w", left, seed, err)
+		}
+		control := j.unmutated.test(historiesPackage, test, 1, "-test.timeout=10m", "-seed", failed[1], "-histories", "1")
+		if err := mustPass(control, "history "+failed[1]); err != nil {
+			return "", err
+		}
+		if finding := wanted.FindString(failed[0]); finding != "" {
+			return "history with " + finding, nil
+		}
+		if seed, err = strconv.ParseUint(failed[1], 10, 64); err != nil {
+			return "", err
+		}
+	}
+	return "", fmt.Errorf("none of %s histories from %s breaks the rule %q", j.seeds, m.history, m.broken)
 }
 
 // inScenario runs real processes in real time. The chain must slash a validator.

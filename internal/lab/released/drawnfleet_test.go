@@ -276,9 +276,12 @@ func (b *oldBranch) admitSecondCommittee() {
 
 // moveImportedKey hands that key over to the second committee, from the next epoch on.
 func (b *oldBranch) moveImportedKey() {
+	keystore := testpool.Must(os.ReadFile(b.fleet.Path("owner", "keystore.json")))
+	b.move(testpool.Must(migrate.DecryptKeystore(keystore, vault.PasswordOf("not-for-real-stake")))[0])
+}
+
+func (b *oldBranch) move(whole *tbls.SecretKey) {
 	f := b.fleet
-	keystore := testpool.Must(os.ReadFile(f.Path("owner", "keystore.json")))
-	whole := testpool.Must(migrate.DecryptKeystore(keystore, vault.PasswordOf("not-for-real-stake")))[0]
 	held := f.vaultOf("alice").Contents().Validators[whole.PublicKey()]
 	cert := &manifest.Certificate{
 		Sharing: held.Newest().Sharing, OfOldLog: true, LowWatermark: manifest.WatermarkOf(f.Seen.Epoch+1, uint64(openChain.SlotsPerEpoch)),

@@ -52,7 +52,8 @@ type Scenario struct {
 	Dialects  []string `yaml:"dialects,flow"`              // operator i's node speaks entry i modulo the length
 	SpareDKGs bool     `yaml:"spare_ceremonies,omitempty"` // Byzantine operators lie in duties only, and not in DKGs
 	// With own_blocks, the chain orphans a block of ours that skips the canonical block before it. Its slot stays empty,
-	// and its duty counts as missed. Without this key such blocks land, and are only counted.
+	// and its duty counts as missed. Without this key such blocks land, and are only counted. In virtual time it is
+	// always on.
 	OrphanOldParents bool `yaml:"orphan_old_parents,omitempty"`
 	// So many of the last operators run from the start, but the pool has not admitted them. The pool then chooses the
 	// committees, with each operator's region and one of 12 providers as labels. It needs `--keys dkg`.

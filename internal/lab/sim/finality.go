@@ -121,7 +121,6 @@ func (m *machine) vouch() {
 	}
 	m.log("operator %d: a person vouches", m.id)
 	m.counts.Faults.add(string(doVouch), 1)
-	m.main.vouched = true
 	m.main.driver.Vouch()
 }
 

@@ -232,6 +232,12 @@ func (s *simulation) judgeDuty(timeline *audit.Timeline, d duty.Duty) {
 	if class.Excuse == audit.NodesBehind {
 		s.counts.Behind++
 	}
+	if s.orphaned[taskOf(d)] {
+		s.counts.Faults.add("block on an old parent", 1)
+		if timeline.LackedParent(s.membersFor(d), d.Slot) {
+			return
+		}
+	}
 	// The audit excuses a large block beside a liar, for the sake of thin uplinks. These links have no limit.
 	if !s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible || class.Excuse == audit.Withheld }) {
 		return

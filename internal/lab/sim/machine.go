@@ -13,12 +13,11 @@ import (
 // machine is one operator's computer, which outlives its processes. Faults happen to it.
 type machine struct {
 	*simulation
-	id           cluster.OperatorID
-	firstVault   *sharedb.Contents
-	plans        map[planKey]*planHistory // that any image of it has written
-	unsavedPlans map[planKey]*process     // those of them that this process has not yet seen saved
-	rolledBack   bool                     // its disk is an old image, or comes from one
-	promised     bool                     // it has signed a handover of its shares
+	id         cluster.OperatorID
+	firstVault *sharedb.Contents
+	plans      map[planKey]*planHistory // that any image of it has written
+	rolledBack bool                     // its disk is an old image, or comes from one
+	promised   bool                     // it has signed a handover of its shares
 
 	volume     *volume
 	backups    []backup // one from before each write

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +28,7 @@ type evidence struct {
 	ballotFor          map[statement]*ballot
 	partials           map[tbls.Point]signerState
 	landed             map[duty.Duty]bool      // by taskOf
+	orphaned           map[duty.Duty]bool      // proposals that came in time, on an old parent
 	headNamed          map[duty.Duty]duty.Root // by the first attestation that landed
 	selfBuilt          map[duty.Duty]duty.Root // the block that each envelope is owed for
 }
@@ -94,7 +94,7 @@ type signerState struct {
 func newEvidence() evidence {
 	return evidence{
 		ballotFor: map[statement]*ballot{}, partials: map[tbls.Point]signerState{},
-		landed: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{}, selfBuilt: map[duty.Duty]duty.Root{},
+		landed: map[duty.Duty]bool{}, orphaned: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{}, selfBuilt: map[duty.Duty]duty.Root{},
 	}
 }
 
@@ -180,22 +180,13 @@ func (p *process) observePlans() {
 			continue
 		}
 		key := planKey{v.GenerationID(), p.chain.EpochOf(plan.Slot)}
-		// A vouch lets a process write a plan in place of one that never reached the disk, and so was never told to anybody.
-		writer, unsaved := p.unsavedPlans[key]
-		replaces := p.vouched && unsaved && writer != p
-		if history := p.plans[key]; history == nil || replaces {
-			p.unsavedPlans[key] = p
+		if history := p.plans[key]; history == nil {
 			p.log("operator %d: plans for validator %d %+v", p.id, v.Index, plan)
 			p.plans[key] = &planHistory{author: p, versions: []slashing.Plan{plan}, found: map[*process]slashing.Plan{}}
 		} else if !history.admits(p, plan) {
 			p.violate(SecondPlan, "operator %d wrote %+v for validator %d, and then %+v", p.id, history.versions, v.Index, plan)
 		}
 	}
-}
-
-// observeSaved follows a save that no later plan of the process has overtaken.
-func (p *process) observeSaved() {
-	maps.DeleteFunc(p.unsavedPlans, func(_ planKey, writer *process) bool { return writer == p })
 }
 
 func (p *process) observeSigning(seats *cluster.Cluster, vault *sharedb.Contents, promised bool, results []slashing.SignResult) {
@@ -301,7 +292,13 @@ func (s *simulation) observeSubmission(done duty.Signed) {
 		b.onChain = true
 	}
 	task := duty.Duty{Kind: m.Kind(), Slot: ethspec.SlotOf(m), Validator: v.Index}
-	if !origin.Add(s.now).After(s.dueAt(task.Kind, task.Slot)) {
+	inTime := !origin.Add(s.now).After(s.dueAt(task.Kind, task.Slot))
+	if block, proposes := m.(duty.Header); proposes && inTime && s.world.Orphans(block) {
+		s.log("chain: orphans %v for its parent", described{m})
+		s.orphaned[task] = true
+		return
+	}
+	if inTime {
 		s.landed[task] = true
 		if vote, attests := m.(duty.Attestation); attests {
 			s.headNamed[task] = cmp.Or(s.headNamed[task], vote.Head)

@@ -190,6 +190,7 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 	} else if seed >= firstBusySeed && seed%2 == 0 && !aimed(seed) {
 		addExtras(s)
 	}
+	s.OrphanOldParents = s.OwnBlocks
 	return s
 }
 

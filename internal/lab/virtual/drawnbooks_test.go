@@ -3,6 +3,7 @@ package virtual_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -237,6 +238,7 @@ func (k *historyKey) in(epoch duty.Epoch) (customer string, members []cluster.Op
 // expectPayouts holds each span between the gaps to the chain's books.
 func (h *poolHistory) expectPayouts(name, dir string, mayHaveGaps bool) {
 	whole := reportAccounts(h.Network, dir, accounts.Query{By: accounts.ByOperator, From: new(epochAt(h.Network, 0))})
+	whole.Owners.Customers = []duty.Address{ownRecipient}
 	if _, err := whole.Payouts(accounts.Fees{}); (err == nil) != (len(whole.Gaps) == 0) {
 		h.T.Errorf("%s have the gaps %v, and their payouts give %v", name, whole.Gaps, err)
 	}
@@ -256,6 +258,7 @@ func (h *poolHistory) expectSpan(name, dir string, from, to duty.Epoch) {
 		return
 	}
 	earned, sent := map[string]int64{}, map[string]int64{}
+	paidUnder := map[int]map[string]bool{} // each key's customers, while its own fee recipient was paid
 	votes, quarters := map[cluster.OperatorID]int64{}, map[cluster.OperatorID]int64{}
 	for epoch := from; epoch <= to; epoch++ {
 		books := must(h.Lab.Books(h.T.Context(), epoch, epoch))
@@ -269,6 +272,10 @@ func (h *poolHistory) expectSpan(name, dir string, from, to duty.Epoch) {
 				if value := new(big.Int).Div(p.Wei, big.NewInt(1e9)).Int64(); int(p.Validator) == index {
 					if gwei += value; p.FeeRecipient == ownRecipient {
 						sent[customer] += value
+						if paidUnder[index] == nil {
+							paidUnder[index] = map[string]bool{}
+						}
+						paidUnder[index][customer] = true
 					}
 				}
 			}
@@ -286,6 +293,16 @@ func (h *poolHistory) expectSpan(name, dir string, from, to duty.Epoch) {
 		if off := row.Figures.Total() - quarters[row.OperatorID]/4; max(off, -off) > oddGwei {
 			h.T.Errorf("%s of %v give operator %d %d gwei, want %d", name, r.Span, row.OperatorID, row.Figures.Total(), quarters[row.OperatorID]/4)
 		}
+	}
+	_, err := r.Payouts(accounts.Fees{})
+	mayAsk := false
+	for index, customers := range paidUnder {
+		if mayAsk = mayAsk || len(h.keys[index].customers) > 0; len(customers) > 1 && err == nil {
+			h.T.Errorf("%s of %v guess whose account validator %d has had under %v", name, r.Span, index, customers)
+		}
+	}
+	if mayAsk && errors.Is(err, accounts.ErrUnknownOwner) {
+		r.Owners.Customers = []duty.Address{ownRecipient}
 	}
 	owed := map[string]int64{}
 	for customer, gwei := range earned {

@@ -94,3 +94,24 @@ func TestABackupTakesNoDamagedDefinition(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupHasTheDefinitionOfEachSharesPool(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: "{validators: 1, slots: 4}"}, func(n *virtual.Network) {
+		o, folder := n.Operator(1), n.T.TempDir()
+		expect := func(backup string, warnings, definitions int) {
+			r := operator.Restoration{Dir: n.T.TempDir(), Backup: filepath.Join(folder, backup), Password: passwordOf(o)}
+			damage := must(operator.BackUp(o.Dir, r.Backup, r.Password)).Damage
+			must(r.Restore())
+			if stopped := must(filepath.Glob(filepath.Join(r.Dir, operator.PoolsDir, "*.stopped"))); len(damage) != warnings || len(stopped) != definitions {
+				n.T.Errorf("the %s backup says %v, and restores %v", backup, damage, stopped)
+			}
+		}
+		n.RunTo(0.8)
+		stopServingPools(n, o)
+		expect("usual", 0, 1)
+		must(0, os.Remove(must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.stopped")))[0]))
+		expect("usual", 1, 1)
+		expect("new", 1, 0)
+	})
+}

@@ -14,7 +14,6 @@ slots: 16
 validators: 32
 proposal_share: 1
 own_blocks: true
-orphan_old_parents: true
 events:
   - {at: 2, who: ` + who + `, do: late_block, lag_ms: 30000}`}
 }

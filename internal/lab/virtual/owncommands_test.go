@@ -3,10 +3,13 @@ package virtual_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/doctor"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -33,5 +36,26 @@ func TestAMemberThatStopsServingHoldsUpNoPeersRestart(t *testing.T) {
 		n.Operator(2).KillWorker()
 		n.Operator(2).Start()
 		n.ExpectAllLanded(28, 40)
+	})
+}
+
+func TestALostDefinitionFailsTheDoctor(t *testing.T) {
+	t.Parallel()
+	const scenario = "{slots_per_epoch: 4, slots: 12, proposal_share: 0}"
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		o := n.Operator(1)
+		saysSo := func(f doctor.Finding) bool {
+			return f.Verdict == doctor.Failure && strings.Contains(f.Found, "definition is gone")
+		}
+		n.RunTo(2.9)
+		if stopServingPools(n, o); slices.ContainsFunc(o.Doctor(), saysSo) {
+			n.T.Error("the doctor takes a stopped pool's definition for lost")
+		}
+		if err := os.RemoveAll(filepath.Join(o.Dir, operator.PoolsDir)); err != nil {
+			n.T.Fatal(err)
+		}
+		if findings := o.Doctor(); !slices.ContainsFunc(findings, saysSo) {
+			n.T.Errorf("the doctor finds %+v", findings)
+		}
 	})
 }

@@ -59,7 +59,6 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"no_liveness":    "it takes an imported keystore",
 	"nothing_signed": "it takes epochs, and other concerns come and go beside it; see TestAnOperatorThatLandsNothingIsNotReady",
 	"handover_open":  "it takes a switch of four epochs; handover_test.go has it",
-	"peers_unheard":  "it takes a copy or an absent worker beside cut links, which raise concerns of their own",
 	"upgrade_due":    "it takes a build of the next release",
 	"index_unknown":  "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
 
@@ -278,6 +277,17 @@ var viewedFaults = []viewedFault{
 		name: "behind NAT with one forwarder", before: func(_ *virtual.Network, o *virtual.Operator) { o.SetNAT(true) },
 		harm: kill(3, 4), concerns: "!validators_stopped duty_missed few_relays peers_failing", says: "Forward our port",
 	},
+	{
+		name: "a worker comes back to one peer", at: 8.8,
+		harm: func(n *virtual.Network, o *virtual.Operator) {
+			n.RunTo(6.5)
+			o.KillWorker()
+			kill(3, 4)(n, o)
+			n.RunTo(7.5)
+			o.Start()
+		},
+		concerns: "!peers_unheard !validators_stopped duty_missed peers_failing", says: "whether a copy of it has run",
+	},
 	{name: "all peers down", harm: kill(2, 3, 4), concerns: "!no_links"},
 	{
 		name: "no peer has a node", harm: func(n *virtual.Network, _ *virtual.Operator) { stopNodes(n.Operators(2, 3, 4)...) },
@@ -350,7 +360,14 @@ var viewedFaults = []viewedFault{
 			}
 			o.Start()
 		},
-		concerns: "uncleared", says: "splitkey serve",
+		concerns: "!definition_lost uncleared", says: "splitkey serve", stopped: true,
+	}, {
+		name: "a definition that is lost while it runs",
+		harm: func(n *virtual.Network, o *virtual.Operator) {
+			n.RunTo(1.9)
+			removeFromPools(n, o, "*.json")
+		},
+		concerns: "!definition_lost", says: "splitkey serve", stopped: true,
 	}, {
 		name: "a setting that needs a restart",
 		harm: func(n *virtual.Network, o *virtual.Operator) {

@@ -119,6 +119,7 @@ func (o Options) plan() (*scenario.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.OrphanOldParents = s.OwnBlocks // only outside checkers need such blocks to land
 	if o.TPMs {
 		s.TPMShare = 1
 	}

@@ -1,6 +1,7 @@
 package dealing
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -27,7 +28,7 @@ func (s *Sessions) Store(choices []keyapi.Choice) ([]keyapi.Receipt, []error) {
 		if left == nil {
 			left = roomIn(c, s.pool)
 		}
-		if err := c.CheckFits(&p.Sharing); err != nil {
+		if err := cmp.Or(c.CheckFits(&p.Sharing), c.CheckNotLeftOut(&p.Sharing)); err != nil {
 			return false, err
 		}
 		if err := left.reserve(&p); err != nil {

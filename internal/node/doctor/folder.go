@@ -41,7 +41,7 @@ func (e *exam) ports() {
 	} else if !e.stopped() {
 		return
 	}
-	if err := e.Config.TryPorts(e.Sockets, held...); err != nil {
+	if err := e.Config.TryPorts(e.Sockets, e.Dir, held...); err != nil {
 		e.note(Failure, "Fix that before the next start.", cannotStart, err)
 	}
 }
@@ -92,6 +92,9 @@ func (e *exam) rehearse() {
 			"the slashing store is corrupt. A start sets it aside, and catches up as from an empty one")
 	default:
 		e.note(Healthy, "", "the vault and the slashing store open; validators in the vault: %d", found.Validators)
+	}
+	if lost := monitor.LostDefinition(); found.LostDefinitions > 0 && !e.operatorSays(lost.Name, "") {
+		e.noteConcern(Failure, lost)
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 // Each import has a check of its own, which begins when sharedb.Contents.Learn stores the import's certificate. Until the
 // check has passed, sharedb.Contents.InService keeps that generation from the signer. A [Checker] asks the beacon node.
-// A member that was down during the check takes the word of f+1 other members instead: see [Verdicts].
+// A member that was down during the check takes the word of other members instead: see [Verdicts].
 // Without those it reads the check's first epochs from the chain: see [Gaps].
 package doppelganger
 
@@ -289,7 +289,7 @@ func (c *Checker) save(verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) er
 				continue
 			}
 			contents.Change(key, func(v *sharedb.ValidatorShares) {
-				v.Current().Doppelganger = verdict
+				v.Current().SetCheck(verdict)
 				if seen := c.observations[key]; verdict.Passed() && seen.later < seen.from {
 					v.Current().SurroundNoVoteBefore(seen.from)
 				}

@@ -37,10 +37,11 @@ func drawNumber(key [32]byte, place string) uint64 {
 func placeIn(number uint64) uint32 { return uint32(number >> 32) }
 
 // keepsOther reports whether a peer's new keeper must still be shown the one from before the peer's move.
+// The keepers of the new place so wait as long as a single one would have.
 func (h heldTokens) keepsOther(given token) bool {
 	place := placeIn(given.keeper())
 	return h.other.keeper() != 0 && placeIn(h.other.keeper()) != place && placeIn(h.last.keeper()) == place &&
-		time.Duration(given.time()-h.last.time()) < successorsWait
+		time.Duration(given.time()-h.movedAt) < successorsWait
 }
 
 // noteAge takes a time on the monotonic clock.

@@ -1,8 +1,11 @@
 package keeper
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -23,7 +26,20 @@ func FindWorker(runDir string) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{dir: filepath.Join("/proc", strings.TrimSpace(string(pid))), environment: map[string]string{}}
+	return workerWith(strings.TrimSpace(string(pid)))
+}
+
+// AskingWorker returns the worker whose CheckSuccessor has started this process, or nil.
+func AskingWorker() *Process {
+	if !IsWorker() { // we have that worker's environment
+		return nil
+	}
+	parent, _ := workerWith(strconv.Itoa(os.Getppid())) // with no /proc, nothing can be known of it
+	return parent
+}
+
+func workerWith(pid string) (*Process, error) {
+	p := &Process{dir: filepath.Join("/proc", pid), environment: map[string]string{}}
 	args, noArgs := p.list("cmdline")
 	variables, noVariables := p.list("environ")
 	if err := errors.Join(noArgs, noVariables); err != nil {
@@ -62,8 +78,45 @@ func (p *Process) RunsThisProgram() bool {
 	return noTheirs == nil && noOurs == nil && os.SameFile(theirs, ours)
 }
 
+// CheckKeeper fails if the worker's keeper is paused, and so would start no other. A worker of v0.3.0 does not ask.
+func (p *Process) CheckKeeper() error {
+	keeper, err := statusField(p.dir, "PPid")
+	if err != nil {
+		return err
+	}
+	state, err := statusField(filepath.Join("/proc", keeper), "State")
+	if strings.EqualFold(state, "T") { // by a signal, or by a debugger
+		return fmt.Errorf("the keeper is paused, and would start no worker: run `kill -CONT %s`", keeper)
+	}
+	return err
+}
+
+func statusField(process, name string) (value string, _ error) {
+	text, err := os.ReadFile(filepath.Join(process, "status"))
+	if err == nil {
+		_, rest, _ := strings.Cut(string(text), "\n"+name+":")
+		_, err = fmt.Sscan(rest, &value)
+	}
+	return value, err
+}
+
 // Ports returns those on which the worker listens for TCP, each as ":PORT".
 func (p *Process) Ports() (ports []string) {
+	own, _ := p.sockets("tcp")
+	for _, address := range own {
+		ports = append(ports, fmt.Sprint(":", address.Port()))
+	}
+	return ports
+}
+
+// OthersSockets returns where other programs listen in the worker's network.
+func (p *Process) OthersSockets() (tcp, udp []netip.AddrPort) {
+	_, tcp = p.sockets("tcp")
+	_, udp = p.sockets("udp")
+	return tcp, udp
+}
+
+func (p *Process) sockets(protocol string) (own, others []netip.AddrPort) {
 	open := map[string]bool{}
 	files, _ := filepath.Glob(filepath.Join(p.dir, "fd", "*")) // the pattern is sound
 	for _, file := range files {
@@ -71,15 +124,31 @@ func (p *Process) Ports() (ports []string) {
 		open[target] = true
 	}
 	const address, state, inode, listening = 1, 3, 9, "0A" // see proc_net(5)
-	for _, name := range []string{"tcp", "tcp6"} {
+	for _, name := range []string{protocol, protocol + "6"} {
 		table, _ := os.ReadFile(filepath.Join(p.dir, "net", name)) // a kernel may lack IPv6
 		for line := range strings.Lines(string(table)) {
-			if f := strings.Fields(line); len(f) > inode && f[state] == listening && open["socket:["+f[inode]+"]"] {
-				_, digits, _ := strings.Cut(f[address], ":")
-				port, _ := strconv.ParseUint(digits, 16, 16) // the kernel has written it
-				ports = append(ports, fmt.Sprint(":", port))
+			f := strings.Fields(line)
+			if len(f) <= inode || protocol == "tcp" && f[state] != listening {
+				continue
+			}
+			if bound := parseSocket(f[address]); open["socket:["+f[inode]+"]"] {
+				own = append(own, bound)
+			} else if bound.IsValid() { // the table has a heading
+				others = append(others, bound)
 			}
 		}
 	}
-	return ports
+	return own, others
+}
+
+// parseSocket reads an address that the kernel has printed as words of the machine, such as 0100007F:1D6F.
+func parseSocket(text string) netip.AddrPort {
+	host, digits, _ := strings.Cut(text, ":")
+	words, _ := hex.DecodeString(host) // what is no address gives none
+	for i := 0; i+4 <= len(words); i += 4 {
+		binary.NativeEndian.PutUint32(words[i:], binary.BigEndian.Uint32(words[i:]))
+	}
+	ip, _ := netip.AddrFromSlice(words)
+	port, _ := strconv.ParseUint(digits, 16, 16)
+	return netip.AddrPortFrom(ip.Unmap(), uint16(port))
 }

@@ -16,11 +16,12 @@ import (
 
 // Layout: The peers' tokens (`peers.tokens`)
 //
-// For each peer the file has its local id (4), its last token (48), and its last from another keeper (48).
+// For each peer the file has its local id (4), its last token (48), its last from another keeper (48), and the time (8) of
+// its first token from the last one's place.
 // The file is overwritten in place and has no checksum, since only a token's maker can check it, and ignores a damaged one.
 
 const (
-	heldSize = 4 + 2*len(token{})
+	heldSize = 4 + 2*len(token{}) + 8
 	// saveGap keeps a peer that sends many tokens from wearing out the disk.
 	saveGap = time.Second
 )
@@ -34,7 +35,9 @@ func (t *Tokens) Load(path string) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for ; len(saved) >= heldSize; saved = saved[heldSize:] {
-		t.peers[cluster.OperatorID(binary.BigEndian.Uint32(saved))] = heldTokens{token(saved[4:]), token(saved[4+len(token{}):])}
+		t.peers[cluster.OperatorID(binary.BigEndian.Uint32(saved))] = heldTokens{
+			token(saved[4:]), token(saved[4+len(token{}):]), int64(binary.BigEndian.Uint64(saved[heldSize-8:])),
+		}
 	}
 	return err
 }
@@ -62,6 +65,7 @@ func (t *Tokens) encode() (all []byte) {
 	for _, peer := range slices.Sorted(maps.Keys(t.peers)) {
 		held := t.peers[peer]
 		all = append(append(binary.BigEndian.AppendUint32(all, uint32(peer)), held.last[:]...), held.other[:]...)
+		all = binary.BigEndian.AppendUint64(all, uint64(held.movedAt))
 	}
 	return all
 }

@@ -55,7 +55,10 @@ type Tokens struct {
 }
 
 // heldTokens are a peer's last token, and its last from another keeper than that one's.
-type heldTokens struct{ last, other token }
+type heldTokens struct {
+	last, other token
+	movedAt     int64 // the time of the first token from last's place
+}
 
 // NewTokens must be called before the first proof. Its place is from PlaceOf, and its clock is the wall clock.
 func NewTokens(s *Stamps, identity ed25519.PrivateKey, place string, now func() time.Time, send func(cluster.OperatorID, []byte)) *Tokens {
@@ -125,7 +128,10 @@ func (t *Tokens) hold(peer cluster.OperatorID, given token) (other token) {
 	if held.last.keeper() != given.keeper() && !held.keepsOther(given) {
 		held.other = held.last
 	}
-	t.peers[peer] = heldTokens{given, held.other}
+	if placeIn(held.last.keeper()) != placeIn(given.keeper()) {
+		held.movedAt = given.time()
+	}
+	t.peers[peer] = heldTokens{given, held.other, held.movedAt}
 	wait.Signal(t.changed)
 	return held.other
 }

@@ -138,7 +138,7 @@ func (w *Worker) CheckSuccessor(ctx context.Context) error {
 	cmd.Stdin = strings.NewReader("") // a container may lack /dev/null
 	output, err := cmd.CombinedOutput()
 	if err != nil {
-		return fmt.Errorf("%s does not run: %w", w.program, err)
+		return fmt.Errorf("%s does not run: %w\n%s", w.program, err, strings.TrimSpace(string(output)))
 	}
 	if !speaksOurProtocol.Match(output) {
 		return fmt.Errorf("%s cannot run under this keeper: stop the operator, and start it again", w.program)

@@ -36,6 +36,9 @@ func (pc *poolConnection) signDeposits(requests []keyapi.SwitchRequest) ([][]byt
 		if err := pc.log.Head.Validator(held.ValidatorID).CheckFirstDeposit(); err != nil {
 			return nil, err
 		}
+		if err := pc.log.Final.CheckLeads(held.ValidatorID); err != nil {
+			return nil, err
+		}
 		return signPartial(held.Share, held.Deposit().SigningRoot(c.Record.Network.GenesisForkVersion)), nil
 	})
 }

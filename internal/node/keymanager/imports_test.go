@@ -235,8 +235,10 @@ func TestAMemberThatWasDownTakesTheVerdictsOfFPlusOne(t *testing.T) {
 	}
 }
 
-// verdictFrame says that an import has passed its check. With no name, it is the frame of v0.1.0.
-func verdictFrame(d *dealt, name manifest.ImportName) []byte {
+// verdictFrame is a firm verdict on an import. With no name, it lists the key in a field that is no longer read.
+func verdictFrame(d *dealt, name manifest.ImportName) []byte { return passFrame(d, name, true) }
+
+func passFrame(d *dealt, name manifest.ImportName, isFirm bool) []byte {
 	msg := blank(sharesync.MessageFormat)
 	if name == (manifest.ImportName{}) {
 		msg.Unused = []tbls.PublicKey{d.PublicKey}
@@ -244,6 +246,7 @@ func verdictFrame(d *dealt, name manifest.ImportName) []byte {
 	msg.GenerationCounts = slices.Grow(msg.GenerationCounts, 1)[:1]
 	count := &msg.GenerationCounts[0]
 	count.Key, count.Generations, count.Rank, count.Import = d.PublicKey, 1, 1, name
+	count.FirmPass = isFirm
 	return sharesync.MessageFormat.Append([]byte{sharesync.Tag}, msg)
 }
 
@@ -304,4 +307,42 @@ func TestALateVerdictLeavesNoEmptyValidatorInTheVault(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The member's vault has what v0.2.0 did in entries that the migration has left out.
+func TestNoShareIsStoredOfAGenerationThatALeftOutMoveHasEnded(t *testing.T) {
+	for name, hasCertificate := range map[string]bool{"it has the move's certificate": true, "it has only handed over": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(p *pool) {
+				whole := newSecret()
+				session := p.orderImport(whole, 1, 2, 3, 4)
+				first := must(p.tryDeal(session, whole))
+				p.op[1].update(func(c *sharedb.Contents) {
+					old := sharedb.CertifiedShare{Certificate: manifest.Certificate{Sharing: first.Sharing, OfOldLog: true}, Share: newSecret()}
+					if hasCertificate {
+						old.Generation = 1
+					} else {
+						c.End(sharedb.NameOf(&old.Sharing), p.watermark(5), manifest.Digest{})
+					}
+					c.Validators[first.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{old}}
+				})
+				_, err := p.tryDeal(p.session(first.ValidatorID, nil), whole)
+				p.refused("choose a committee without us", err)
+			})
+		})
+	}
+}
+
+func TestNoShareIsStoredOfAMoveThatRepeatsALeftOutOne(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		first := p.create(1, 2, 3, 4)
+		p.orderMove(first, 1, 2, 3, 5)
+		leftOut := must(p.tryDeal(p.session(first.ValidatorID, first), nil))
+		p.op[5].update(func(c *sharedb.Contents) {
+			ended := sharedb.CertifiedShare{Certificate: manifest.Certificate{Sharing: leftOut.Sharing, OfOldLog: true}, Share: newSecret(), Superseded: true}
+			c.Validators[first.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{ended}}
+		})
+		_, err := p.tryDeal(p.session(first.ValidatorID, first), nil)
+		p.refused("choose a committee without us", err)
+	})
 }

@@ -97,3 +97,34 @@ func TestALateSightingCountsAfterItsOnlyWitnessIsRestored(t *testing.T) {
 	known.Bug(t, "S961", `member 1 signs for a key that was seen live`)
 	afterALateSighting(t, true, func(p *pool, before *memdisk.Disk) { p.op[4].restore(before) })
 }
+
+// Member 4 has seen the key live, and only calls reach it.
+func TestOnlyAnUnlinkedMemberThatSaysItLacksTheKeyDeniesASighting(t *testing.T) {
+	for _, answer := range []string{"its sighting", "a refusal", "none", "that it lacks the key"} {
+		t.Run(answer, func(t *testing.T) {
+			inWorld(t, func(p *pool) {
+				fourth, empty := p.op[4], p.op[4].disk.Clone()
+				d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
+				for _, m := range p.op {
+					m.archive, m.liveIn[17] = true, true
+				}
+				p.stop(1, 2, 3)
+				p.until(16)
+				p.listenUntil(19, 4)
+				fourth.set(func() { fourth.unlinked = true })
+				switch answer {
+				case "a refusal":
+					p.change(func() { clear(fourth.nodes) })
+				case "none":
+					p.stop(4)
+				case "that it lacks the key":
+					fourth.restore(empty)
+				}
+				p.restart(1, 2, 3)
+				if p.listenUntil(28, 1, 2, 3); p.op[1].signs(d) != (answer == "that it lacks the key") {
+					p.Errorf("member 1 signs: %v", p.op[1].signs(d))
+				}
+			})
+		})
+	}
+}

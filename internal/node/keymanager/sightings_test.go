@@ -35,3 +35,22 @@ func TestABackupFromBeforeAResharingsCertificateIsNotCurrent(t *testing.T) {
 		}
 	})
 }
+
+func TestAVaultThatHasForgottenASightingOutdatesNoBackupWithIt(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		d, m := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4), p.op[1]
+		m.archive, m.liveIn[18] = true, true
+		p.until(18)
+		before := m.stored()
+		p.restart(1)
+		m.liveIn[19] = true
+		p.listenUntil(22, 1)
+		seen := m.stored()
+		if before.Outdates(seen, nil) || !seen.Outdates(before, nil) || !seen.Outdates(seen, nil) {
+			p.Errorf("the check is %+v, and the vault from before outdates that: %v", m.certified(d).Doppelganger, before.Outdates(seen, nil))
+		}
+		if p.giveVerdicts(m, d, 2, 3, 4); !m.signs(d) || !m.stored().Outdates(seen, nil) {
+			p.Error("a sighting that was overruled holds up the next backup")
+		}
+	})
+}

@@ -166,6 +166,7 @@ type member struct {
 	limitsSet    int
 	stats        map[id]keyapi.PeerStats
 	deaf         bool // it hears no frame, and makes no call
+	unlinked     bool // no frame passes to or from it, but calls do
 	// lie, if set, answers the other members' calls in place of the manager.
 	lie func(keyapi.SwitchQuestion) (keyapi.SwitchProgress, error)
 }
@@ -320,8 +321,10 @@ func (m *member) Send(to id, frame []byte) {
 		return
 	}
 	var manager *keymanager.Manager
+	var isUnlinked bool
+	m.set(func() { isUnlinked = m.unlinked })
 	peer.set(func() {
-		if !peer.deaf {
+		if !peer.deaf && !peer.unlinked && !isUnlinked {
 			manager = peer.manager
 		}
 	})
@@ -379,7 +382,7 @@ func (m *member) Unlinked() (down []id) {
 	for local, record := range m.contents().Peers {
 		peer := m.peer(record.Identity)
 		peer.set(func() {
-			if peer.manager == nil {
+			if peer.manager == nil || peer.unlinked {
 				down = append(down, local)
 			}
 		})

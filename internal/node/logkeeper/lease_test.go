@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
@@ -70,14 +71,18 @@ func TestAHaltThatTheWitnessesReadEndsTheLeaseOfAMemberWithNoNode(t *testing.T) 
 		w.Pool = w.old.Lane()
 		w.write(func() { _ = w.Land(oldlog.Seal(w.Pool, halting, testpool.HotKey)) }) // it is void
 		w.expectLease(k, true, "after a halt that the guardian has not signed")
+		withNoHalt := ledger.Fault{ForkAfter: w.presentSlot()}
 		w.write(func() { must(w, w.Land(oldlog.Seal(w.Pool, halting, testpool.GuardianKey))) })
 		w.expectLease(k, false, "after the halt")
 
 		w.keepers[1].stop()
 		w.keepers[2].stop()
-		w.setNodes(false, members...)
+		w.ledger.SetFault(1, withNoHalt)
+		w.ledger.SetFault(2, withNoHalt)
 		w.upgrade(w.old.Entries, 1, 2)
 		w.expectLease(k, false, "after those that have read it were restored")
+		w.keepers[3].stop()
+		w.expectLease(w.upgrade(w.old.Entries, 3), true, "for a member that has only the restored witnesses' word")
 	})
 }
 
@@ -152,7 +157,6 @@ func TestAnOpeningByAGuardianWhoseNamingWeMissedEndsTheLease(t *testing.T) {
 
 // The members have the same log as in the next test, and cannot check any signature in which the two openings differ.
 func TestAnOpeningByAGuardianWhoseConfirmationWeMissedEndsTheLease(t *testing.T) {
-	known.Bug(t, "S1300", "after the halt, the lease ends")
 	runMigrating(t, func(w migrating) {
 		w.nameHeir()
 		k := w.upgrade(w.old.Entries, members...)
@@ -162,6 +166,7 @@ func TestAnOpeningByAGuardianWhoseConfirmationWeMissedEndsTheLease(t *testing.T)
 }
 
 func TestAGuardianThatNeverTookOverEndsNoLease(t *testing.T) {
+	known.Bug(t, "X941", "after its record, the lease ends")
 	runMigrating(t, func(w migrating) {
 		w.nameHeir()
 		k, madeUp := w.upgrade(w.old.Entries, members...), w.old.Opening()
@@ -208,7 +213,6 @@ func TestAnOpeningIsYoungUntilEachLeaseHasEnded(t *testing.T) {
 }
 
 func TestAHaltOfAnotherCommitteesKeyEndsNoLease(t *testing.T) {
-	known.Bug(t, "M1582", "after the halt, the lease ends")
 	runMigrating(t, func(w migrating) {
 		w.old.Order(poollog.Order{Admit: []manifest.OperatorRecord{testpool.Record(21)}})
 		w.old.Append(poollog.Change{Confirm: new(w.old.State.LastMandate)})
@@ -218,5 +222,54 @@ func TestAHaltOfAnotherCommitteesKeyEndsNoLease(t *testing.T) {
 		w.expectLease(k, true, "with no opening")
 		w.openWith(w.old, halting)
 		w.expectLease(k, true, "after the halt")
+	})
+}
+
+// The file of dropped entries is lost, or a takeover has left none.
+func TestAnyOpeningEndsTheLeaseOfAShareThatOnlyTheVaultShows(t *testing.T) {
+	runMigrating(t, func(w migrating) {
+		short, vault := *w.old, sharedb.NewContents(testpool.Identity(5), testpool.Record(5))
+		moved := w.old.Reshare(w.key, testpool.Secret(100), testpool.IDs(5, 8), 8)
+		vault.Validators[moved.PublicKey] = sharedb.ValidatorShares{
+			Generations: []sharedb.CertifiedShare{{Certificate: *moved, Share: testpool.Secret(9)}},
+		}
+		w.setNodes(false, 5)
+		w.upgrade(short.Entries, members...)
+		k := w.start(5, w.folderWith(short.Entries), func(c *Config) { c.HasUnloggedShare = vault.HasUnloggedShare })
+		w.expectLease(k, true, "with no opening")
+		halting := short.Opening()
+		halting.Halted = []uint32{0}
+		w.openWith(&short, halting)
+		w.expectLease(k, false, "after the halt")
+	})
+}
+
+func TestWitnessesRenewALeaseUntilTheOpeningIsFinal(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		runMigrating(t, func(w migrating) {
+			k := w.upgrade(w.old.Entries, members...)
+			w.open()
+			if w.setNodes(false, 4); isReplaced {
+				halting := w.old.Opening()
+				halting.Halted = []uint32{0}
+				w.ledger.Reorg(3, true)
+				w.ledger.Submit(oldlog.Seal(w.old.Lane(), halting, testpool.GuardianKey).Call())
+			}
+			w.expectLease(k, !isReplaced, fmt.Sprint("a halt has replaced the opening: ", isReplaced))
+			if !k.Head(w.State.Pool).Opened || k.HasFinalOpening(w.State.Pool) {
+				w.Error("the member's node has not failed between the opening's block and its finality")
+			}
+		})
+	}
+}
+
+// The chain gets its next block only once the members have a lease.
+func TestAnUnmigratedPoolGetsALeaseOnAChainThatStandsStill(t *testing.T) {
+	known.Bug(t, "M1702", "with no blocks, the lease ends")
+	runMigrating(t, func(w migrating) {
+		k := w.upgrade(w.old.Entries, members...)
+		w.expectLease(k, true, "with blocks")
+		w.ledger.Miss(true)
+		w.expectLease(k, true, "with no blocks")
 	})
 }

@@ -71,6 +71,8 @@ var catalogue = []check{
 	{name: "unknown_fork", severity: problem, find: unknownForkNext, verdict: "ABOUT TO STOP"},
 	// An imported key waits for its doppelganger check, and every beacon node refuses liveness requests.
 	{name: "no_liveness", severity: problem, find: noLiveness},
+	// The folder has no definition of a pool whose shares we hold, so we cannot read that pool's log. Run `splitkey serve`.
+	{name: "definition_lost", severity: problem, find: definitionLost, beforeChain: true},
 	// The limit on open files is too low for our peers.
 	{name: "few_files", severity: problem, find: fewFiles, beforeChain: true},
 	// In some committee we have missed every attestation for a whole epoch, or our beacon node has accepted none that we

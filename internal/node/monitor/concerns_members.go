@@ -104,6 +104,8 @@ func (r *review) awaitingPlanFix() string {
 		return "No beacon node has named this epoch's source. " + mendNode
 	case !r.Finality.Stalled:
 		return "Wait: the chain finalises, so it has a plan in the next epoch at the latest."
+	case r.Vouched && !r.refusesVouch() && r.epoch() <= r.Chain.EpochOf(r.StartSlot):
+		return "Wait: this disk is vouched for, which gives it a plan from the epoch after its start."
 	case len(r.Links.Unlinked) > 0:
 		return "The chain does not finalise, so it waits for 2f+1 other members that have a plan. " +
 			"Ask these whether they still run: " + r.nameAll(r.Links.Unlinked) + ". If so, fix the links. " +

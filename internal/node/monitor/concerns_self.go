@@ -123,6 +123,22 @@ func DamagedPoolFile(damage string) Concern {
 	}
 }
 
+func definitionLost(r *review) []Concern {
+	if r.LostDefinitions == 0 {
+		return nil
+	}
+	return []Concern{LostDefinition()}
+}
+
+// LostDefinition returns the concern about shares whose pool has no definition in the folder.
+func LostDefinition() Concern {
+	return Concern{
+		Name: "definition_lost",
+		Text: "it holds shares of a pool whose definition is gone, so it cannot read that pool's log, and may stop signing for it",
+		Fix:  "Take the definition again with `splitkey serve`.",
+	}
+}
+
 // FilesNeeded returns how many open files an operator with so many peers needs.
 func FilesNeeded(peers int) uint64 {
 	const besidesLinks = 256 // clients, requests to beacon nodes, and files

@@ -128,6 +128,7 @@ var snapshotFaults = []snapshotFault{
 	{"!validators_stopped brink peers_failing", 1, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2, 3} }},
 	{"brink peers_failing", 0, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2} }},
 	{"brink peers_failing needs_backup", 0, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2}; f.NeedsBackup = true }},
+	{"!definition_lost", 0, func(f *fixed) { f.LostDefinitions = 1 }},
 	{"!few_files", 0, func(f *fixed) { f.FileLimit = 1024; f.Links = p2p.Stats{Peers: 599, Linked: 599} }},
 	{"duty_missed", 0, missTwice(engine.TaskTrace{Round: 1})},
 	{"!no_agreement", 0, disagreeIn(5, 40)},
@@ -271,6 +272,7 @@ func TestAVouchIsSuggestedOnlyWhereWaitingHasFailed(t *testing.T) {
 		"still run: operator 4":     func(f *fixed) { f.Links.Unlinked = []p2p.ID{4} },
 		"cannot be vouched for":     func(f *fixed) { f.VouchRefused = 8 },
 		"vouched for, and that was": func(f *fixed) { f.Vouched = true },
+		"the epoch after its start": func(f *fixed) { f.Vouched, f.StartSlot = true, 64 },
 	} {
 		f := healthy(t)
 		f.StartSlot = 40

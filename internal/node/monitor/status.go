@@ -79,6 +79,9 @@ type Status struct {
 
 	NoChainSpec  bool     `json:"no_chain_spec,omitempty"`      // it waits for a person to confirm one
 	DamagedPools []string `json:"damaged_pool_files,omitempty"` // why each does not load
+
+	// LostDefinitions counts the pools of our shares whose definition the folder lacks.
+	LostDefinitions int `json:"lost_definitions,omitempty"`
 }
 
 // Reloaded is what came of reading the configuration file again.

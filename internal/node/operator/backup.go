@@ -9,8 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/addressbook"
@@ -30,7 +32,7 @@ type Backup struct {
 	Lacking int
 	// Unnoted is why the folder has no note of this backup, or nil. The status then goes on asking for one.
 	Unnoted error
-	// Damage says of each pool's definition that does not load what the copy has in its place.
+	// Damage says of each pool's definition that is gone or does not load what the copy has in its place.
 	Damage []error
 	// Kept is where the earlier backup lies now, if that has erased shares.
 	Kept string
@@ -82,6 +84,13 @@ func backUpTo(dir, path string, password vault.Password, hasShares func(cluster.
 		return Backup{}, err
 	}
 	enclosed, damage := withSoundDefinitions(dir, enclosed, earlier.Enclosed)
+	enclosed, taken, lost := withHeldDefinitions(enclosed, earlier.Enclosed, db.Contents())
+	if taken > 0 {
+		damage = append(damage, errors.New("the definition of a share's pool is gone; the backup keeps its earlier copy"))
+	}
+	if lost > 0 && len(damage) == 0 {
+		damage = append(damage, errors.New("the definition of a share's pool is gone, and the backup lacks it: take it again with `splitkey serve`"))
+	}
 	sealed, err := db.Copy(enclosed)
 	if err != nil {
 		return Backup{}, err
@@ -138,7 +147,7 @@ func storedLogs(dir string, contents *sharedb.Contents) map[manifest.Digest]shar
 // out of date by the next duty. The pools' logs and Izar's tables are public, and come back from the chain and the peers.
 // But a log that witnesses have kept is on no chain, and no lane of such a pool can be read without it.
 var enclosedPatterns = []string{
-	ConfigFile, RecordFile, definitionsPattern, RelaysDir + "/*.json", addressbook.File,
+	ConfigFile, RecordFile, definitionsPattern, stoppedPattern, RelaysDir + "/*.json", addressbook.File,
 	PoolsDir + "/*.log", PoolsDir + "/*.dropped",
 }
 
@@ -182,7 +191,35 @@ func withSoundDefinitions(dir string, files, earlier []sharedb.EnclosedFile) (so
 	return sound, damage
 }
 
-const definitionsPattern = PoolsDir + "/*.json"
+// withHeldDefinitions gives the pool of each share its definition, without which a restored operator passes no start check.
+// It takes a lost one from an earlier backup, and leaves out those of stopped pools that no share needs.
+func withHeldDefinitions(files, earlier []sharedb.EnclosedFile, contents *sharedb.Contents) (_ []sharedb.EnclosedFile, taken, lost int) {
+	lacking := contents.HeldPools()
+	fillsGap := func(file sharedb.EnclosedFile) bool {
+		if len(lacking) == 0 || !matches(definitionsPattern, strings.TrimSuffix(file.Path, logkeeper.StoppedSuffix)) {
+			return false
+		}
+		definition, err := manifest.ParsePoolDefinition(typed.Text(file.Data))
+		if err != nil || !lacking[definition.ID()] {
+			return false
+		}
+		delete(lacking, definition.ID())
+		return true
+	}
+	files = slices.DeleteFunc(files, func(file sharedb.EnclosedFile) bool { return !fillsGap(file) && matches(stoppedPattern, file.Path) })
+	for _, old := range earlier {
+		isFree := !slices.ContainsFunc(files, func(file sharedb.EnclosedFile) bool { return file.Path == old.Path })
+		if isFree && fillsGap(old) {
+			files, taken = append(files, old), taken+1
+		}
+	}
+	return files, taken, len(lacking)
+}
+
+const (
+	definitionsPattern = PoolsDir + "/*.json"
+	stoppedPattern     = definitionsPattern + logkeeper.StoppedSuffix
+)
 
 func matches(pattern, path string) bool {
 	matched, _ := filepath.Match(pattern, path) // fails only for a bad pattern
@@ -226,7 +263,7 @@ func readReplaced(path, original string, password vault.Password, present *share
 
 func checkOutdated(other, present *sharedb.Contents, logs map[manifest.Digest]sharedb.Log, hasShares func(cluster.OperatorID) bool) error {
 	if !present.Outdates(other, logs) {
-		return fmt.Errorf("it has shares or signing limits that %s lacks, so it may be the later of the two. "+
+		return fmt.Errorf("it has shares, signing limits or a refused import that %s lacks, so it may be the later of the two. "+
 			"Keep it, and restore it if this operator is back from an old disk", sharedb.File)
 	}
 	if present.MayNeedErased(other, hasShares) {

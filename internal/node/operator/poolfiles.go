@@ -3,14 +3,17 @@ package operator
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
 
@@ -44,6 +47,33 @@ func damagedPoolFiles(dir string, isSound func(path string) bool) (damage []stri
 		}
 	}
 	return damage
+}
+
+// lostDefinitions returns the pools of our shares whose definition the folder lacks, as served or as stopped.
+func (o *operator) lostDefinitions() []manifest.Digest {
+	lost, pools := o.shareDB.Contents().HeldPools(), filepath.Join(o.dir, PoolsDir)
+	entries, _ := os.ReadDir(pools) // what we cannot read is lost
+	for _, entry := range entries {
+		if len(lost) == 0 || filepath.Ext(strings.TrimSuffix(entry.Name(), logkeeper.StoppedSuffix)) != ".json" {
+			continue
+		}
+		if definition, err := manifest.LoadPoolDefinition(filepath.Join(pools, entry.Name())); err == nil {
+			delete(lost, definition.ID())
+		}
+	}
+	return slices.Collect(maps.Keys(lost))
+}
+
+// countLostDefinitions loads no file while we serve the pool of each share.
+func (o *operator) countLostDefinitions() int {
+	unserved := o.shareDB.Contents().HeldPools()
+	for _, pool := range o.logs.Pools() {
+		delete(unserved, pool)
+	}
+	if len(unserved) == 0 {
+		return 0
+	}
+	return len(o.lostDefinitions())
 }
 
 func (o *operator) watchPoolFiles(ctx context.Context) {

@@ -1,54 +1,82 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
-// TryPorts listens for a moment where a start would. held has the addresses of the operator that runs now, if any.
-// On their ports it can try only the host.
-func (c Config) TryPorts(over sockets.Network, held ...string) error {
-	trial := func(address string) string {
-		host, port, err := net.SplitHostPort(address)
-		if err == nil && slices.ContainsFunc(held, func(ours string) bool { return strings.HasSuffix(ours, ":"+port) }) {
-			return net.JoinHostPort(host, "0")
-		}
-		return address
+// TryPorts listens for a moment where a start would. held has the addresses of the operator that runs from dir now, if any.
+// On their ports it can try only the host, and look for other programs' sockets.
+func (c Config) TryPorts(over sockets.Network, dir string, held ...string) error {
+	var othersTCP, othersUDP []netip.AddrPort
+	if worker, err := keeper.FindWorker(filepath.Join(dir, RunDir)); err == nil {
+		othersTCP, othersUDP = worker.OthersSockets()
 	}
 	failed := func(setting string, err error) error {
 		return fmt.Errorf("%w; free the port, or choose another %s", err, setting)
 	}
-	peers, err := over.Listen(trial(c.Listen))
+	peers, err := tryPort(over, c.Listen, held, slices.Concat(othersTCP, othersUDP))
 	if err != nil {
 		return failed("listen", err)
 	}
-	defer func() { _ = peers.Close() }() // it was never used
-	if network, carriesUDP := over.(sockets.UDPNetwork); carriesUDP && trial(c.Listen) == c.Listen {
-		datagrams, err := network.ListenUDP(peers.Addr().String())
+	if network, carriesUDP := over.(sockets.UDPNetwork); carriesUDP && !isHeld(c.Listen, held) {
+		datagrams, err := network.ListenUDP(peers.String())
 		if err != nil {
 			return failed("listen", err)
 		}
-		defer func() { _ = datagrams.Close() }() // nor was this
+		_ = datagrams.Close() // it was never used
 	}
-	if overlap(c.Listen, c.StatusListen) {
-		return failed("status_listen", errors.New("listen and status_listen have the same port"))
+	status, err := tryPort(over, c.StatusListen, held, othersTCP)
+	if err == nil && overlap(peers, status) {
+		err = errors.New("listen and status_listen have the same port")
 	}
-	status, err := over.Listen(trial(c.StatusListen))
 	if err != nil {
 		return failed("status_listen", err)
 	}
-	return status.Close()
+	return nil
+}
+
+// tryPort returns the address with its host resolved.
+func tryPort(over sockets.Network, address string, held []string, others []netip.AddrPort) (netip.AddrPort, error) {
+	trial := address
+	host, port, _ := net.SplitHostPort(address) // the trial says what is wrong with it
+	if isHeld(address, held) {
+		trial = net.JoinHostPort(host, "0")
+	}
+	listener, err := over.Listen(trial)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	ip, _, _ := net.SplitHostPort(listener.Addr().String())
+	resolved, err := netip.ParseAddrPort(net.JoinHostPort(ip, cmp.Or(port, "0")))
+	if err = errors.Join(err, listener.Close()); err != nil || trial == address {
+		return resolved, err
+	}
+	// Another's socket for all of one family leaves the other family free. Ours takes both.
+	isInTheWay := func(other netip.AddrPort) bool {
+		return overlap(resolved, other) && (resolved.Addr().IsUnspecified() || resolved.Addr().Is4() == other.Addr().Is4())
+	}
+	if i := slices.IndexFunc(others, isInTheWay); i >= 0 {
+		return resolved, fmt.Errorf("cannot listen on %s: another program has %s", address, others[i])
+	}
+	return resolved, nil
+}
+
+func isHeld(address string, held []string) bool {
+	_, port, err := net.SplitHostPort(address)
+	return err == nil && slices.ContainsFunc(held, func(ours string) bool { return strings.HasSuffix(ours, ":"+port) })
 }
 
 // overlap reports whether two addresses name one port of one interface.
-func overlap(a, b string) bool {
-	hostA, portA, _ := net.SplitHostPort(a) // a trial says what is wrong with either
-	hostB, portB, _ := net.SplitHostPort(b)
-	isAny := func(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
-	return portA == portB && portA != "0" && (hostA == hostB || isAny(hostA) || isAny(hostB))
+func overlap(a, b netip.AddrPort) bool {
+	return a.Port() == b.Port() && a.Port() != 0 && (a.Addr() == b.Addr() || a.Addr().IsUnspecified() || b.Addr().IsUnspecified())
 }

@@ -12,6 +12,8 @@ type Rehearsal struct {
 	Validators   int
 	CorruptStore bool       // a start would set the slashing store aside
 	TPM          keeper.TPM // the one that the vault names, or nil
+	// LostDefinitions counts the pools of its shares whose definition the folder lacks.
+	LostDefinitions int
 }
 
 // Rehearse opens an operator's folder with the steps of Run, and returns the error that a start would end with.
@@ -40,5 +42,8 @@ func (o *operator) rehearse(unlock Unlock) (Rehearsal, error) {
 	if _, err := o.openStore(); err != nil { // a store that cannot write has no file to close
 		return Rehearsal{}, err
 	}
-	return Rehearsal{Validators: o.shareDB.Contents().Count().Validators, CorruptStore: o.store.SetAside() != "", TPM: o.pinnedTPM()}, nil
+	return Rehearsal{
+		Validators: o.shareDB.Contents().Count().Validators, CorruptStore: o.store.SetAside() != "", TPM: o.pinnedTPM(),
+		LostDefinitions: len(o.lostDefinitions()),
+	}, nil
 }

@@ -72,6 +72,9 @@ func (o *operator) reload(ctx context.Context, inForce Config) (next Config, out
 	if err != nil {
 		return next, outcome, err
 	}
+	if len(next.Execution) > 0 && !o.hasExecutionNodes(executionNodes) && !slices.Contains(outcome.Changed, "execution") {
+		outcome.Changed = append(outcome.Changed, "execution") // likewise
+	}
 
 	if err := o.monitor.Move(next.StatusListen, next.StatusHosts); err != nil {
 		return next, outcome, err

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -50,22 +52,30 @@ func (o *operator) checkRestart(ctx context.Context) error {
 	if err := next.readSettings(); err != nil {
 		return err
 	}
-	if err := cmp.Or(next.checkOwnRecord(), o.checkFiles(), o.checkDeadlines(config)); err != nil {
+	_, misfit := next.checkChain(!o.pinned.waiting())
+	if err := cmp.Or(next.checkOwnRecord(), o.checkFiles(), misfit); err != nil {
 		return err
 	}
-	if err := config.TryPorts(o.seams.Sockets, inForce.Listen, inForce.StatusListen); err != nil {
+	if err := config.TryPorts(o.seams.Sockets, o.dir, inForce.Listen, inForce.StatusListen); err != nil {
 		return err
 	}
-	if _, _, err := o.tryChangedNodes(ctx, config, inForce); err != nil {
-		return err
-	}
-	return o.controls.Parent.CheckSuccessor(ctx)
+	var unfit error
+	var successor sync.WaitGroup // it may try the nodes too, and the caller has no time for one trial after the other
+	successor.Go(func() { unfit = o.controls.Parent.CheckSuccessor(ctx) })
+	_, _, err = o.tryChangedNodes(ctx, config, inForce)
+	successor.Wait()
+	return cmp.Or(err, unfit)
 }
+
+var errLostDefinition = errors.New("the next worker would not sign for a pool whose definition is gone: take it again with `splitkey serve`")
 
 // checkFiles fails if the vault, the slashing store or a pool's definition has since become one that a start refuses.
 func (o *operator) checkFiles() error {
 	if err := checkFolder(o.dir); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(o.lostDefinitions(), o.logs.HasFollowed) { // without the others we have started too
+		return errLostDefinition
 	}
 	return o.shareDB.CheckFile()
 }
@@ -89,15 +99,16 @@ func checkFolder(dir string) error {
 	return nil
 }
 
-func (o *operator) checkDeadlines(next Config) error {
-	timing := o.specTiming.Load()
-	if timing == nil {
-		return nil // we sign nothing either
+// checkChain holds the settings against the record's chain spec, as a start does once a node answers.
+// hasSpec says whether the running worker has one. If neither has, there is no chain.
+func (o *operator) checkChain(hasSpec bool) (*duty.Chain, error) {
+	spec := o.record.ChainSpec()
+	switch {
+	case spec.IsZero() && hasSpec:
+		return nil, fmt.Errorf("%s has lost its chain spec, so the next worker would not sign: %w", RecordFile, ErrNoChainSpec)
+	case spec.IsZero():
+		return nil, nil //nolint:nilnil // see above
 	}
-	return next.SetDeadlines(timingOf(timing))
-}
-
-// timingOf copies what Config.SetDeadlines reads of a chain.
-func timingOf(chain *duty.Chain) *duty.Chain {
-	return &duty.Chain{SlotLength: chain.SlotLength, Deadline: chain.Deadline}
+	chain := duty.NewChain(o.record.Network, spec)
+	return chain, o.config.SetDeadlines(chain)
 }

@@ -28,7 +28,6 @@ func (o *operator) followShareDB(ctx context.Context) {
 
 // onChain gives the chain its configured deadlines, and starts the work that needs the chain.
 func (o *operator) onChain(chain *duty.Chain) error {
-	o.specTiming.Store(timingOf(chain))
 	if err := o.config.SetDeadlines(chain); err != nil {
 		return err
 	}

@@ -45,32 +45,44 @@ func (o *operator) tryChangedNodes(ctx context.Context, next, inForce Config) (b
 	if !sameBeacons {
 		beacons.Go(func() { notes, err = trial.tryNodes(ctx, next, inForce.Beacon) })
 	}
-	executionErr := trial.tryExecutionNodes(ctx, next, inForce)
+	executionErr := trial.tryExecutionNodes(ctx, next)
 	beacons.Wait()
 	return !sameBeacons, notes, cmp.Or(err, executionErr)
 }
 
 // tryExecutionNodes refuses a new list in which no node has a recent head, while one of the present list has.
-func (t nodeTrial) tryExecutionNodes(ctx context.Context, next, inForce Config) error {
-	if slices.Equal(next.ExecutionURLs(), inForce.ExecutionURLs()) {
-		return nil
+func (t nodeTrial) tryExecutionNodes(ctx context.Context, next Config) error {
+	nodes, err := t.executionNodes(next)
+	if err != nil || t.hasExecutionNodes(nodes) {
+		return err
 	}
-	configs, errs := []Config{inForce, next}, make([]error, 2)
-	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = t.findExecutionHead(ctx, configs[i]) })
+	// Both lists get a private chain's id from the new beacon nodes, since those in force may be dead.
+	consensus, err := t.newBeaconClient(next.Beacon...)
+	if err != nil {
+		return err
+	}
+	lists, errs := [][]*execution.Client{slices.Clone(t.logs.Nodes()), nodes}, make([]error, 2)
+	for _, list := range lists {
+		for i := range list {
+			list[i] = list[i].Anew(consensus)
+		}
+	}
+	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = t.findExecutionHead(ctx, lists[i]) })
 	if errs[0] == nil && errs[1] != nil {
 		return fmt.Errorf("%w: %w", errLosesExecution, errs[1])
 	}
 	return nil
 }
 
+// hasExecutionNodes reports whether those are the ones in force, with the same headers.
+func (o *operator) hasExecutionNodes(nodes []*execution.Client) bool {
+	return slices.EqualFunc(o.logs.Nodes(), nodes, (*execution.Client).IsSameAs)
+}
+
 var errLosesExecution = errors.New("no execution node of the new list can serve, so keep the present one in execution")
 
 // findExecutionHead fails unless one execution node has a head of this epoch or the last.
-func (t nodeTrial) findExecutionHead(ctx context.Context, c Config) error {
-	nodes, err := t.executionNodes(c)
-	if err != nil {
-		return err
-	}
+func (t nodeTrial) findExecutionHead(ctx context.Context, nodes []*execution.Client) error {
 	errs, clock := make([]error, len(nodes)), anchor.NewClock(t.pinned.confirmed())
 	fanout.Over(len(errs), len(errs), func(i int) {
 		defer nodes[i].Close()

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 )
@@ -22,18 +21,24 @@ var ErrVaultUnchecked = errors.New("no password file is at hand")
 func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock, running monitor.Status, held []string) error {
 	o := newUnderstudy(dir, config)
 	defer o.log.Close()
-	if _, err := o.rehearse(unlock); err != nil && !errors.Is(err, ErrVaultUnchecked) {
+	found, err := o.rehearse(unlock)
+	if err != nil && !errors.Is(err, ErrVaultUnchecked) {
 		return err
 	}
-	if err := cmp.Or(checkFolder(dir), config.TryPorts(o.seams.Sockets, held...)); err != nil {
+	if err := cmp.Or(checkFolder(dir), config.TryPorts(o.seams.Sockets, dir, held...)); err != nil {
 		return err
 	}
-	if o.pinned = newPinnedBeacon(o.node, dir, o.record); o.pinned.waiting() {
-		return nil // there is nothing yet to hold the deadlines and the nodes against
+	if found.LostDefinitions > running.LostDefinitions { // a worker that counts them checks them too, and v0.3.0 does neither
+		return errLostDefinition
 	}
-	trial := nodeTrial{o, duty.NewChain(o.record.Network, o.pinned.confirmed()), running.Beacons}
-	if err := config.SetDeadlines(trial.chain); err != nil || !trial.oneServes() {
-		return err // on a chain that stands still, the upgrade may be the cure
+	chain, err := o.checkChain(!running.NoChainSpec)
+	if err != nil || chain == nil {
+		return err
+	}
+	o.pinned = newPinnedBeacon(o.node, dir, o.record)
+	trial := nodeTrial{o, chain, running.Beacons}
+	if !trial.oneServes() {
+		return nil // on a chain that stands still, the upgrade may be the cure
 	}
 	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
 	defer cancel()
@@ -42,10 +47,14 @@ func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock,
 	isFollowed := func(h logkeeper.Health) bool {
 		return h.Problem == "" && h.HeadEpoch != nil && trial.isRecent(*h.HeadEpoch)
 	}
-	if slices.ContainsFunc(running.Logs, isFollowed) {
-		execution.Go(func() { noHead = trial.findExecutionHead(ctx, config) })
+	nodes, err := o.executionNodes(config)
+	if err != nil {
+		return err
 	}
-	_, err := trial.tryNodes(ctx, config, trial.knownBeacons())
+	if slices.ContainsFunc(running.Logs, isFollowed) {
+		execution.Go(func() { noHead = trial.findExecutionHead(ctx, nodes) })
+	}
+	_, err = trial.tryNodes(ctx, config, trial.knownBeacons())
 	if execution.Wait(); err == nil && noHead != nil {
 		return fmt.Errorf("%w: %w", errLosesExecution, noHead)
 	}

@@ -53,7 +53,11 @@ type generationCount struct {
 	Import manifest.ImportName `codec:"100,import"`
 	// LiveBefore is the epoch after the one in which the sender saw the key live elsewhere, or zero.
 	LiveBefore duty.Epoch `codec:"101,live_before"`
-	Unknown    codec.Unknown
+	// FirmPass says that the verdict respects other members' sightings. One that v0.3.0 has reached does not, until
+	// its sender knows that 2f+1 have passed.
+	FirmPass    bool       `codec:"102,firm_pass"`
+	LeastSource duty.Epoch `codec:"103,least_source"` // with a firm pass: the least source that its check needs, or the highest number if that is unknown
+	Unknown     codec.Unknown
 }
 
 func generationCountOf(c *sharedb.Contents, key tbls.PublicKey) generationCount {
@@ -65,6 +69,10 @@ func generationCountOf(c *sharedb.Contents, key tbls.PublicKey) generationCount 
 		count.DoppelgangerChecking = !v.Current().Doppelganger.Passed()
 		if check := v.Current().Doppelganger; check.State == sharedb.DoppelgangerDetected {
 			count.LiveBefore = check.Epoch + 1
+		} else if v.Current().FirmPass {
+			count.FirmPass, count.LeastSource = true, v.Current().LeastSource
+		} else if v.Current().Seconded {
+			count.FirmPass, count.LeastSource = true, doppelganger.UnknownSource
 		}
 	}
 	return count
@@ -78,6 +86,11 @@ func (g generationCount) compare(other generationCount) int {
 		renewal = -1
 	}
 	return cmp.Or(cmp.Compare(g.Generations, other.Generations), cmp.Compare(g.Rank, other.Rank), renewal)
+}
+
+// awaitsVerdict reports whether another count of the same import can end this one's check, or second its pass.
+func (g generationCount) awaitsVerdict(other generationCount) bool {
+	return g.DoppelgangerChecking && !other.DoppelgangerChecking || !g.FirmPass && other.FirmPass
 }
 
 func (y *Syncer) send(to cluster.OperatorID, msg message) {
@@ -112,7 +125,7 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 		for _, count := range keyenv.AtMost(msg.GenerationCounts, generationCountsInFrame) {
 			from, about := c.Peers[event.from].Identity, doppelganger.Verdict{Key: count.Key, On: count.Import}
 			if !count.DoppelgangerChecking {
-				y.verdicts.Count(from, about)
+				y.verdicts.Count(from, about, doppelganger.Grounds{Firm: count.FirmPass, LeastSource: count.LeastSource})
 			}
 			if count.LiveBefore > 0 {
 				y.Sightings.Note(c, from, about, count.LiveBefore-1)
@@ -159,7 +172,7 @@ func verifiedNews(c *sharedb.Contents, certificates []*manifest.Certificate) (ne
 
 // compareGenerations answers a peer's generation counts. If the peer is behind, we send our newest certificate. If we
 // are behind, we send our own count, which makes the peer send its certificate. If only the peer's doppelganger check is
-// still open, we say that ours has passed.
+// still open, or its pass is not firm, we say that ours has passed.
 func (y *Syncer) compareGenerations(c *sharedb.Contents, from cluster.OperatorID, counts []generationCount) {
 	var reply message
 	var newer []*manifest.Certificate
@@ -183,7 +196,7 @@ func (y *Syncer) compareGenerations(c *sharedb.Contents, from cluster.OperatorID
 			if known || awaited[theirs.Key] != nil || theirs.DoppelgangerChecking { // that check may await our word
 				reply.GenerationCounts = append(reply.GenerationCounts, ours)
 			}
-		case known && theirs.DoppelgangerChecking && !ours.DoppelgangerChecking && theirs.Import == ours.Import:
+		case known && theirs.Import == ours.Import && theirs.awaitsVerdict(ours):
 			reply.GenerationCounts = append(reply.GenerationCounts, ours)
 		}
 	}
@@ -205,14 +218,14 @@ func partiesOfPendingShares(c *sharedb.Contents) map[tbls.PublicKey][]manifest.K
 }
 
 // validatorsToSync returns the validators whose generation counts we should send, each with the operators to send them
-// to. These are the validators for which we await news: of a certificate, or of the end of a doppelganger check.
+// to. These are the validators for which we await news: of a certificate, or of others' doppelganger checks.
 // For the operators in greeted, it adds every validator that was ever reshared or imported.
 func (y *Syncer) validatorsToSync(c *sharedb.Contents, greeted map[manifest.Key]bool) map[tbls.PublicKey][]manifest.Key {
 	whom := partiesOfPendingShares(c)
 	for key, v := range c.Validators {
 		held := v.Newest()
 		_, handedOver := c.Limit(sharedb.NameOf(&held.Sharing))
-		checking := !held.IsStop() && !held.Doppelganger.Passed()
+		checking := !held.IsStop() && (!held.Doppelganger.Passed() || held.AwaitsSeconding())
 		if handedOver || held.Superseded || checking {
 			whom[key] = append(whom[key], v.Parties()...)
 		} else if len(greeted) > 0 && wasDealtAgain(held) {

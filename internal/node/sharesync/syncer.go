@@ -63,7 +63,7 @@ func New(env keyenv.Env) *Syncer {
 		rumours:   rumours{},
 		linked:    map[cluster.OperatorID]bool{},
 		summaries: summaries{theirs: map[cluster.OperatorID]manifest.Digest{}, sentAt: map[cluster.OperatorID]time.Time{}},
-		verdicts:  doppelganger.Verdicts{ShareDB: env.ShareDB, MayPass: doppelganger.ByLogs(env)},
+		verdicts:  doppelganger.Verdicts{ShareDB: env.ShareDB, MayPass: doppelganger.ByLogs(env), Present: env.Present, Patience: env.SyncInterval},
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
@@ -73,7 +72,6 @@ func TestTheViewThatLiftsALeaseEndsALeftOutMove(t *testing.T) {
 }
 
 func TestALeaseStillEndsOnceThePoolsDefinitionIsLost(t *testing.T) {
-	known.Bug(t, "S1513", `the lease has no end`)
 	pool := oldlog.New(oldlog.Definition(4)).Lane()
 	var view atomic.Pointer[logkeeper.View]
 	view.Store(&logkeeper.View{State: pool.State, Unheard: true})
@@ -86,4 +84,26 @@ func TestALeaseStillEndsOnceThePoolsDefinitionIsLost(t *testing.T) {
 			w.Errorf("the lease has no end: %+v", head)
 		}
 	})
+}
+
+// Until then a reorg can replace it by one that halts a key.
+func TestOnlyAFinalOpeningLiftsTheLease(t *testing.T) {
+	for _, isFinal := range []bool{false, true} {
+		old := oldlog.New(oldlog.Definition(4))
+		run(t, old.Lane(), func(logs Logs) Logs { return logs }, func(w *world) {
+			w.restart()
+			w.ledger.Submit(oldlog.Seal(old.Lane(), old.Opening(), testpool.GuardianKey).Call())
+			if w.pass(2 * slot); !w.lastView().Head.Opened {
+				w.Fatal("the member has not read the opening")
+			}
+			if isFinal {
+				w.runTo(14)
+			}
+			w.ledger.SetFault(1, ledger.Fault{Down: true})
+			w.runTo(17)
+			if head := w.lastView().Head; head.HasLeaseEnded(11) || head.HasLeaseEnded(12) == isFinal || head.HasLeaseEnded(17) == isFinal {
+				w.Errorf("the member has the opening as final: %v, and the engine has %+v", isFinal, head)
+			}
+		})
+	}
 }

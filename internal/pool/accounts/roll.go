@@ -39,14 +39,13 @@ type Validator struct {
 	Graffiti  string           // as it is now
 	Joined    duty.Epoch       // in which its first shares were dealt
 	Customers []customers.Term // oldest first, from epoch 0; or none
-	OwnTerms  []int32          // the terms of Customers in which it has a fee recipient of its own
-	// Awaiting is as in [customers.Entry]. SellersTerms are those of OwnTerms in which a former customer is still paid.
-	Awaiting     []duty.Epoch
-	SellersTerms map[int32]string
-	// DoubtedTerms are those in which it has a fee recipient that the pool has left.
-	DoubtedTerms map[int32]duty.Address
-	Members      [][]cluster.OperatorID // by generation; a stop has none
-	Tenures      []survey.Tenure        // of the generations that have begun, oldest first
+	// Replaced is as in [customers.Notes].
+	Replaced []customers.Replaced
+	// OwnTerms are the terms of Customers in which it has a fee recipient of its own, and DoubtedTerms one that the pool has left.
+	OwnTerms, DoubtedTerms termAccounts
+
+	Members [][]cluster.OperatorID // by generation; a stop has none
+	Tenures []survey.Tenure        // of the generations that have begun, oldest first
 }
 
 func (v *Validator) customer(term int32) string {
@@ -167,7 +166,7 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 			entry.Members = append(entry.Members, generation.Members)
 		}
 		if entry.Customers = book.Terms(v.ValidatorID); len(v.OwnPolicies) > 0 {
-			entry.Awaiting = book[v.ValidatorID].Awaiting
+			entry.Replaced = roll.replacedIn(book[v.ValidatorID], &entry, head.PolicyChanges(v.ValidatorID))
 			roll.splitTerms(&entry, head.PolicyChanges(v.ValidatorID), head.Policies)
 		}
 		roll.Validators[v.Position] = entry

@@ -106,7 +106,7 @@ func (p *Pool) withoutGuardian() *Pool {
 }
 
 // ApplyTopUps is Apply for the mandates of TopUp, and then does the rest of that.
-// If the file may lack some of that top-up's validators, it writes nothing, and the outcome is nil.
+// If the file says that it lacks some of that top-up's validators, it writes nothing, and the outcome is nil.
 func (p *Pool) ApplyTopUps(ctx context.Context, signed *mandatefile.File) ([]deposit.Data, *report.Outcome, error) {
 	if err := p.Apply(ctx, signed); err != nil {
 		return nil, nil, err
@@ -117,24 +117,29 @@ func (p *Pool) ApplyTopUps(ctx context.Context, signed *mandatefile.File) ([]dep
 			keys = append(keys, topUp.Key.BLS)
 		}
 	}
-	if !signed.WholeTopUp && p.allowsOthers(keys, signed.Mandates[0].TopUp[0].Gwei) {
+	if signed.PartOfTopUp {
 		return nil, nil, nil
 	}
 	var sent []mandate.Mandate
 	if len(p.last.mandates) == len(signed.Mandates) {
 		sent = signed.Mandates
 	}
-	return p.withoutGuardian().topUp(ctx, keys, signed.Mandates[0].TopUp[0].Gwei, sent)
+	gwei := signed.Mandates[0].TopUp[0].Gwei
+	deposits, outcome, err := p.withoutGuardian().topUp(ctx, keys, gwei, sent)
+	if len(deposits) > 0 && !signed.WholeTopUp {
+		outcome.MayLack = p.allowedOthers(keys, gwei)
+	}
+	return deposits, outcome, err
 }
 
-// allowsOthers reports whether the log has a top-up of an amount for any other validator than some. A draft leaves those out.
-func (p *Pool) allowsOthers(keys []tbls.PublicKey, gwei uint64) bool {
-	logged, err := p.log.Mandates()
+// allowedOthers counts the validators besides some for which the log allows a top-up of an amount. A draft leaves those out.
+func (p *Pool) allowedOthers(keys []tbls.PublicKey, gwei uint64) (count int) {
 	places := placesOf(keys)
-	return err != nil || slices.ContainsFunc(logged, func(m *mandate.Mandate) bool {
-		return slices.ContainsFunc(m.TopUp, func(topUp mandate.TopUp) bool {
-			_, isNamed := places[topUp.Key.BLS]
-			return !isNamed && topUp.Gwei == gwei
-		})
-	})
+	for v := range p.State().Like((*validator).HasSeats) {
+		_, isNamed := places[v.PublicKey]
+		if !isNamed && slices.ContainsFunc(v.TopUps, func(topUp mandate.TopUp) bool { return topUp.Gwei == gwei }) {
+			count++
+		}
+	}
+	return count
 }

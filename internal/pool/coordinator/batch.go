@@ -114,7 +114,7 @@ func (p *Pool) everOrdered(name string) (all []NewValidator, _ error) {
 		all = append(slices.DeleteFunc(all, func(v NewValidator) bool {
 			return isOrdered[manifest.TryGroup(v.ID)] || isFree && len(ordered) > 0 && !v.isOnTerms(ordered[0].terms)
 		}), ordered...)
-		if isFree = !slices.ContainsFunc(all, func(v NewValidator) bool { return leadingIn(event.After, v.ID) != nil }); isFree {
+		if isFree = !slices.ContainsFunc(all, func(v NewValidator) bool { return event.After.LeadingTry(v.ID) != nil }); isFree {
 			all = filter(all, func(v NewValidator) bool { return !v.Foreign && !v.isGivenUp && v.record > orders.For(v.ID).After })
 		}
 	}

@@ -212,8 +212,12 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 		jobs = append(jobs, keyjob.Finish(c.keys[v.ValidatorID]))
 	}
 	gate := c.planner().Gate()
-	for _, v := range filter(c.State().InOrder(), c.mayMake) {
-		if misfit := gate.Fits(v, v.Open.Members); misfit != nil {
+	open := filter(c.State().InOrder(), c.mayMake)
+	isTooLate := len(open) > 0 && c.hasIzarCome()
+	for _, v := range open {
+		if isTooLate {
+			jobs = append(jobs, keyjob.Refused(v.ValidatorID, fmt.Errorf("%w: run `splitkey pool discard`", errIzarHasCome)))
+		} else if misfit := gate.Fits(v, v.Open.Members); misfit != nil {
 			jobs = append(jobs, keyjob.Refused(v.ValidatorID, misfit))
 		} else {
 			jobs = append(jobs, keyjob.Create(v))

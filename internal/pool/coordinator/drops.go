@@ -40,7 +40,7 @@ func (p *Pool) drops(matters func(validatorID manifest.Digest) bool) (drops []dr
 		}
 		after := event.After
 		add := func(id, by manifest.Digest, isDiscard bool) {
-			if leadingIn(after, id) == nil {
+			if after.LeadingTry(id) == nil {
 				drops = append(drops, drop{id, by, after.Time, isDiscard})
 			}
 		}

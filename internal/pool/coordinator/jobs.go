@@ -61,9 +61,6 @@ func (c *command) conclude(r *keyjob.Runner, err error) (*report.Outcome, error)
 	c.deposits = nil
 	// The cluster file comes first, since `splitkey verify` needs it to check the deposits.
 	err = errors.Join(err, unsigned, c.publish(r))
-	if len(signed) > 0 {
-		err = errors.Join(err, c.unshare(c.beatenTries()))
-	}
 	if c.ledger != nil {
 		err = errors.Join(err, c.writeDeposits(signed, outcome))
 	}
@@ -122,6 +119,16 @@ func (c *command) signDeposits(jobs []*keyjob.Job) error {
 		} else {
 			c.deposits[j] = nil
 		}
+	}
+	if len(all) > 0 && c.hasIzarCome() {
+		for _, first := range all {
+			if j := done[first.Certificate.ValidatorID]; j.Generation == 0 {
+				j.Err = errIzarHasCome
+			} else {
+				c.deposits[j] = nil
+			}
+		}
+		return nil
 	}
 	c.ask(func(conns *calls.Conns) { deposits.SignFirst(conns, c.Definition().Network, all) })
 	for _, first := range all {

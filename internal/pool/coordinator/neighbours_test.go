@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -95,18 +96,32 @@ func TestAnOperatorKeepsToItsOwnConditions(t *testing.T) {
 	})
 }
 
+// stopACutOffImport leaves two members with pending shares of a key, which its owner has then stopped as advised.
+func stopACutOffImport(w *world) (other *world, r rivals) {
+	other = w.neighbour(four...)
+	r = rivals{w, other.pool, wholeKeys(1)}
+	w.cutAt(keyapi.Store.Name, []id{3, 4}, func() { must(w.importKeys(r.keys)) })
+	w.refused("splitkey pool stop", errorOf(other.importKeys(r.keys)))
+	r.stop()
+	w.equal("released", r.release(), 1)
+	return other, r
+}
+
 func TestTheAdviceOnAnotherPoolsPendingShareLeadsToAnImport(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
-		other := w.neighbour(four...)
-		r := rivals{w, other.pool, wholeKeys(1)}
-		w.cutAt(keyapi.Store.Name, []id{3, 4}, func() { must(w.importKeys(r.keys)) })
-		w.refused("splitkey pool stop", errorOf(other.importKeys(r.keys)))
-		r.stop()
-		w.equal("released", r.release(), 1)
+		other, r := stopACutOffImport(w)
 		if o := must(other.importKeys(r.keys)); o.Err() != nil {
 			w.fails("wait", o)
 			w.pass(poolstate.MaxExpiry)
 		}
+		w.done(other.importKeys(r.keys))
+	})
+}
+
+func TestAStoppedImportThatWasCutOffHoldsUpNoOtherPool(t *testing.T) {
+	known.Bug(t, "M1901", "another pool has dealt us a share of this key")
+	inWorld(t, 4, func(w *world) {
+		other, r := stopACutOffImport(w)
 		w.done(other.importKeys(r.keys))
 	})
 }

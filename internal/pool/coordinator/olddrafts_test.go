@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -25,7 +26,6 @@ func TestAnEarlierReleasesRevocationMaySpareALaterKey(t *testing.T) {
 }
 
 func TestAnEarlierReleasesDraftOfAUsualTopUpIsNew(t *testing.T) {
-	known.Bug(t, "W1642", "the draft's file is written and new")
 	inWorld(t, 4, func(w *world) {
 		var keys []tbls.PublicKey
 		for _, c := range w.create(four, four) {
@@ -40,4 +40,32 @@ func TestAnEarlierReleasesDraftOfAUsualTopUpIsNew(t *testing.T) {
 		w.ok(err)
 		w.equal("the draft's file is written and new", len(signed) == 1 && !outcome.Repeated, true)
 	})
+}
+
+func TestADraftOfPartOfATopUpCallsNoDepositNewTwice(t *testing.T) {
+	for name, isOld := range map[string]bool{"by v0.3.0": true, "by this release": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 4, func(w *world) {
+				var keys []tbls.PublicKey
+				for _, c := range w.create(four, four) {
+					w.onChain[c.PublicKey] = beacon.ValidatorState{Status: "active_ongoing", Credentials: c.Credentials}
+					keys = append(keys, c.PublicKey)
+				}
+				w.ok(lastError(w.pool.TopUp(w.Context(), keys[:1], deposit.GweiPerEther)))
+				w.ok(os.RemoveAll(w.pool.Folder().Path(folder.TopUpsDir)))
+				w.sendGuardianAway()
+				file, rest := w.signOffline(lastError(w.pool.TopUp(w.Context(), keys, deposit.GweiPerEther))), keys
+				if isOld {
+					file.PartOfTopUp, rest = false, keys[:1]
+				}
+				signed, outcome, err := w.pool.ApplyTopUps(w.Context(), file)
+				w.equal("deposits", []any{len(signed), err}, []any{len(keys) - len(rest), nil})
+				if isOld {
+					w.equal("key, repeated, and left out", []any{signed[0].PublicKey, outcome.Repeated, outcome.MayLack}, []any{keys[1], false, 1})
+				}
+				signed, outcome, err = w.pool.TopUp(w.Context(), rest, deposit.GweiPerEther)
+				w.equal("the rest, and repeated", []any{len(signed), w.done(outcome, err).Repeated}, []any{len(rest), true})
+			})
+		})
+	}
 }

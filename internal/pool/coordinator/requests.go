@@ -154,10 +154,15 @@ func (p *Pool) checkTakesDeposits(ctx context.Context) error {
 		return fmt.Errorf("cannot find out whether the chain still takes deposits: %w", err)
 	}
 	if err == nil && rules.HashBased {
-		return errors.New("since Izar, the chain only refunds a deposit for a BLS key, and this release writes no other")
+		return errIzarHasCome
 	}
 	return nil
 }
+
+var errIzarHasCome = errors.New("since Izar, the chain only refunds a deposit for a BLS key, and this release writes no other")
+
+// hasIzarCome is for an order that was begun earlier.
+func (c *command) hasIzarCome() bool { return errors.Is(c.checkTakesDeposits(c.ctx), errIzarHasCome) }
 
 func (p *Pool) presentRules(ctx context.Context) (*duty.Rules, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -100,7 +101,10 @@ func movesOf(orders []mandate.Order) (moves []mandate.Move) {
 
 // orderSeats is order for a plan that chooses members.
 func (c *command) orderSeats(plan func() ([]mandate.Order, error)) error {
-	return c.notingSeats(c.order, func() ([]mandate.Order, error) { return c.linked(plan) })
+	return c.notingSeats(c.order, func() ([]mandate.Order, error) {
+		orders, err := c.linked(plan)
+		return orders, cmp.Or(err, c.checkFirstImports(orders))
+	})
 }
 
 // notingSeats has a plan ordered, and notes how that has changed the intended members.
@@ -127,7 +131,7 @@ func (s *seatNotes) note(before planner.Pool, moves []mandate.Move) {
 		ordered[key.ValidatorID] = key.Members
 	}
 	for _, move := range moves {
-		id, v := move.ValidatorID, leadingIn(before.Log, move.ValidatorID)
+		id, v := move.ValidatorID, before.Log.LeadingTry(move.ValidatorID)
 		if v != nil && survey.HasMandate(v) {
 			ordered[id] = v.Open.Members
 		}

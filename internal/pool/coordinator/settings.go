@@ -90,7 +90,7 @@ func (p *Pool) ApplySettings(ctx context.Context, changes []settings.Change, fro
 	if err != nil && !IsHandedOn(err) {
 		return first, err
 	}
-	return first, cmp.Or(p.changeCustomers(changes, from.Customers, next, first), err)
+	return first, cmp.Or(p.changeCustomers(changes, from, next, first), err)
 }
 
 // datesEarlierSales reports whether an epoch is meant for the buyers of an earlier file, since this one has none.
@@ -99,16 +99,15 @@ func datesEarlierSales(changes []settings.Change, from *duty.Epoch) bool {
 }
 
 // changeCustomers begins a buyer with its validator's new fee recipient, since the seller's account is paid until then.
-func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next, policiesFrom duty.Epoch) error {
-	now, recipientFrom := time.Now(), map[manifest.Digest]duty.Epoch{}
+func (p *Pool) changeCustomers(changes []settings.Change, epochs SettingsEpochs, next, policiesFrom duty.Epoch) error {
+	from, now, recipientFrom := epochs.Customers, time.Now(), map[manifest.Digest]duty.Epoch{}
 	for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.FeeRecipient }) {
 		recipientFrom[change.ValidatorID] = policiesFrom
 	}
 	return p.folder.DecideCustomers(func(book customers.Book) {
 		for id, begins := range recipientFrom {
 			if datesEarlierSales(changes, from) && begins > 0 && lastTerm(book, id).From >= next {
-				book.Assign(id, customers.Term{From: *from, Name: book.Latest(id)}, now)
-				book.AwaitRecipient(id)
+				book.Redate(id, customers.Term{From: *from, Name: book.Latest(id)}, next, now)
 			}
 		}
 		for _, change := range filter(changes, func(c settings.Change) bool { return c.Column == settings.Customer }) {
@@ -116,20 +115,18 @@ func (p *Pool) changeCustomers(changes []settings.Change, from *duty.Epoch, next
 			begins := max(next, recipientFrom[id])
 			coming := p.State().OwnPoliciesFrom(id, next) // an interrupted run may have ordered the recipient
 			for i := 1; i < len(coming); i++ {
-				if coming[i].Own.FeeRecipient != coming[i-1].Own.FeeRecipient && coming[i].From <= next+2*poolstate.Lead {
+				isOfSale := coming[i].From <= next+2*poolstate.Lead || coming[i].From == epochs.Policies
+				if coming[i].Own.FeeRecipient != coming[i-1].Own.FeeRecipient && isOfSale {
 					begins = max(begins, coming[i].From)
 				}
 			}
 			switch {
 			case from != nil:
-				book.Assign(id, customers.Term{From: *from, Name: change.To}, now)
+				book.Redate(id, customers.Term{From: *from, Name: change.To}, next, now)
 			case len(book.Terms(id)) > 0:
 				book.Assign(id, customers.Term{From: begins, Name: change.To}, now)
 			default:
 				book.AssignFirst(id, change.To, begins, now)
-			}
-			if recipientFrom[id] > 0 {
-				book.AwaitRecipient(id)
 			}
 		}
 	})

@@ -58,7 +58,8 @@ func (p *Pool) topUp(
 		return []mandate.Order{{TopUp: lacking}}, nil
 	})
 	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
-		unsigned.File.WholeTopUp = !slices.ContainsFunc(topUps.Orders, p.State().AllowsTopUp)
+		isPart := slices.ContainsFunc(topUps.Orders, p.State().AllowsTopUp)
+		unsigned.File.WholeTopUp, unsigned.File.PartOfTopUp = !isPart, isPart
 	}
 	if err != nil {
 		return nil, nil, err

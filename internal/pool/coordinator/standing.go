@@ -104,7 +104,7 @@ func (c *command) standingOrders() (ids []manifest.Digest, unlogged int, _ error
 }
 
 func (p *Pool) isMade(validatorID manifest.Digest) bool {
-	return leadingIn(p.FinalState(), validatorID).Newest() != nil
+	return p.FinalState().LeadingTry(validatorID).Newest() != nil
 }
 
 // endOrders is the folder's part of a discard.
@@ -196,7 +196,7 @@ func (p *Pool) leftOutOf(validatorID manifest.Digest) []cluster.OperatorID {
 // dropPlanIfMade removes the stored plan once each of its keys is final.
 func (c *command) dropPlanIfMade(stored []mandate.NewKey) error {
 	if len(stored) == 0 || slices.ContainsFunc(stored, func(key mandate.NewKey) bool {
-		v := leadingIn(c.FinalState(), key.ValidatorID)
+		v := c.FinalState().LeadingTry(key.ValidatorID)
 		return v.Newest() == nil && !c.isTakenByOthers(v)
 	}) {
 		return nil

@@ -9,44 +9,18 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
 // The log lets a delegated key order a validator id only once, and withdraw nothing. So if a member dies before the dealing,
 // or no longer fits, another of the validator's tries is ordered with other members: see [manifest.TriesOf].
-//
-// Only the leading try is dealt or gets a deposit. That is the first that has a switch, and until then the guardian's, or
-// the last that was ordered. A deposit needs its switch final, so every copy of the pool hands out the same one, whatever
-// switch lands late.
+// Only the leading try is dealt or gets a deposit.
 
 // longestSilence is how long a member gets to come back, unless two epochs are shorter.
 // A try spends the delegation, so no restart should cost one.
 const longestSilence = 5 * time.Minute
 
-// leadingIn returns the leading try of the validator that has an id, or nil if a state has none of its tries.
-func leadingIn(state *poolstate.State, validatorID manifest.Digest) (leader *validator) {
-	for _, id := range manifest.TriesOf(validatorID) {
-		if v := state.Validator(id); v != nil && (leader == nil || outranks(v, leader)) {
-			leader = v
-		}
-	}
-	return leader
-}
-
-func outranks(v, rival *validator) bool {
-	switch ours, theirs := v.Generation(0), rival.Generation(0); {
-	case (ours == nil) != (theirs == nil):
-		return ours != nil
-	case ours != nil && ours.Record != theirs.Record:
-		return ours.Record < theirs.Record
-	case v.ByDelegate() != rival.ByDelegate():
-		return rival.ByDelegate()
-	}
-	return v.Position > rival.Position
-}
-
 func (p *Pool) leading(validatorID manifest.Digest) *validator {
-	return leadingIn(p.State(), validatorID)
+	return p.State().LeadingTry(validatorID)
 }
 
 func (p *Pool) isOutranked(v *validator) bool {
@@ -172,11 +146,4 @@ func (c *command) unshare(outranked []*validator) error {
 		digests = append(digests, c.orderDigest(key, terms.Credentials, terms.Gwei, terms.Own))
 	}
 	return notes.UnshareOrders(digests)
-}
-
-// beatenTries returns the delegated keys' tries whose rivals have won with a switch.
-func (p *Pool) beatenTries() []*validator {
-	return filter(slices.Collect(p.State().Like((*validator).ByDelegate)), func(v *validator) bool {
-		return p.isOutranked(v) && p.leading(v.ValidatorID).Newest() != nil
-	})
 }

@@ -107,6 +107,10 @@ func TestAMemberWithNoBeaconNodeDoesNotWaitOnceForEachValidator(t *testing.T) {
 		if o, asked := w.refresh(), left["connecting"]-left["proving"]; o.Done != 5 || asked == 0 || asked > twoWaits {
 			w.Errorf("%d validators were reshared, and the member asked %d times whether it was placed", o.Done, asked)
 		}
+		// The second wait is the handover's. The member also asks a few times by itself, which makes no third.
+		if asked := math.MaxInt64 - w.nodes[4].unplacedFor.Load(); asked > twoWaits+20 {
+			w.Errorf("by the command's end, the member asked %d times whether it was placed", asked)
+		}
 	})
 }
 

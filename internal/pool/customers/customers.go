@@ -5,7 +5,6 @@
 package customers
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,7 +17,6 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -66,12 +64,23 @@ type History struct {
 // Entry is a history, and how much of it somebody has stated.
 type Entry struct {
 	History
+	Notes
+}
+
+// Notes is what a history's terms do not show.
+type Notes struct {
 	// AssumedUntil is the first epoch that somebody has named, in a copy of the book that had never heard of the validator.
 	// Another copy may know better whose the epochs before it are.
-	AssumedUntil duty.Epoch
-	// Awaiting has the first epochs of the terms that come with a new fee recipient.
-	// Until that is in force, the chain pays the seller's.
-	Awaiting []duty.Epoch
+	AssumedUntil duty.Epoch `json:"assumed_until,omitempty"`
+	// Replaced has the epochs that backdated changes have taken from customers, whose fee recipients the chain may have paid.
+	Replaced []Replaced `json:"backdated,omitempty"`
+}
+
+// Replaced is some epochs that were a customer's when they began.
+type Replaced struct {
+	Name  string     `json:"customer"`
+	From  duty.Epoch `json:"from"`
+	Until duty.Epoch `json:"until"` // the first after them
 }
 
 // Book has each validator's history, by the validator's id. A nil Book can be read.
@@ -122,54 +131,31 @@ func (b Book) assign(validator manifest.Digest, term Term, surelyFrom duty.Epoch
 		surelyFrom = min(surelyFrom, former.AssumedUntil)
 	}
 	if terms := b.With(validator, term); !slices.Equal(terms, former.Terms) {
-		b[validator] = Entry{History{terms, max(now.UnixNano(), former.Changed+1)}, surelyFrom, former.Awaiting} // clocks differ
+		b[validator] = Entry{History{terms, max(now.UnixNano(), former.Changed+1)}, Notes{surelyFrom, former.Replaced}} // clocks differ
 	}
 }
 
-// AwaitRecipient notes that the fee recipient of a validator's last term may begin later than that term.
-func (b Book) AwaitRecipient(validator manifest.Digest) {
-	if entry := b[validator]; len(entry.Terms) > 1 {
-		entry.Awaiting = union(entry.Awaiting, entry.Terms[len(entry.Terms)-1].From)
+// Redate is Assign for a term that may begin before the next epoch. It notes whom that replaces.
+func (b Book) Redate(validator manifest.Digest, term Term, next duty.Epoch, now time.Time) {
+	var replaced []Replaced
+	until := next
+	for _, former := range slices.Backward(b.Terms(validator)) {
+		if from := max(former.From, term.From); from < until && former.Name != term.Name && former.Name != "" {
+			replaced = append(replaced, Replaced{former.Name, from, until})
+		}
+		until = min(until, former.From)
+	}
+	if b.Assign(validator, term, now); len(replaced) > 0 {
+		entry := b[validator]
+		entry.Replaced = union(entry.Replaced, replaced)
 		b[validator] = entry
 	}
 }
 
-func union(epochs []duty.Epoch, more ...duty.Epoch) []duty.Epoch {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(epochs, more))))
+// union changes neither list, since the entries of a group share theirs.
+func union(some, others []Replaced) []Replaced {
+	return slices.Concat(some, slices.DeleteFunc(slices.Clone(others), func(r Replaced) bool { return slices.Contains(some, r) }))
 }
-
-// Awaited is an entry's Awaiting, as it is stored.
-type Awaited struct {
-	From       duty.Epoch        `codec:"1,from_epoch"`    // of the term
-	Validators []manifest.Digest `codec:"2,validator_ids"` // sorted
-}
-
-// Awaited returns the same list for the same book.
-func (b Book) Awaited() (all []Awaited) {
-	byEpoch := map[duty.Epoch][]manifest.Digest{}
-	for validator, entry := range b {
-		for _, from := range entry.Awaiting {
-			byEpoch[from] = append(byEpoch[from], validator)
-		}
-	}
-	for _, from := range slices.Sorted(maps.Keys(byEpoch)) {
-		all = append(all, Awaited{from, slices.SortedFunc(slices.Values(byEpoch[from]), byID)})
-	}
-	return all
-}
-
-// Await undoes Awaited.
-func (b Book) Await(all []Awaited) {
-	for _, awaited := range all {
-		for _, validator := range awaited.Validators {
-			entry := b[validator]
-			entry.Awaiting = union(entry.Awaiting, awaited.From)
-			b[validator] = entry
-		}
-	}
-}
-
-func byID(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
 
 // CheckNotBackdated fails if the last change among some validators holds only from after an epoch.
 // To give them the customers that they have, from that epoch, would change nothing and pass for a correction.
@@ -191,49 +177,6 @@ func (b Book) CheckNotBackdated(validators []manifest.Digest, from duty.Epoch) e
 	return nil
 }
 
-// Group is the validators that have one history. A Book is stored as its groups.
-type Group struct {
-	History    `codec:"1,history"` // of each of these validators
-	Validators []manifest.Digest   `codec:"2,validator_ids"` // sorted
-}
-
-// Groups returns the same lists for the same book. The second has each group's AssumedUntil, or is nil if all are zero.
-func (b Book) Groups() (groups []Group, assumedUntil []duty.Epoch) {
-	places := map[string]int{}
-	for _, validator := range slices.SortedFunc(maps.Keys(b), byID) {
-		entry := b[validator]
-		encoded := fmt.Sprint(entry.AssumedUntil, " ", string(codec.Marshal(&entry.History)))
-		place, known := places[encoded]
-		if !known {
-			place, places[encoded] = len(groups), len(groups)
-			groups, assumedUntil = append(groups, Group{History: entry.History}), append(assumedUntil, entry.AssumedUntil)
-		}
-		groups[place].Validators = append(groups[place].Validators, validator)
-	}
-	if groups == nil || slices.Max(assumedUntil) == 0 {
-		return groups, nil
-	}
-	return groups, assumedUntil
-}
-
-// BookOf undoes Groups. It gives each name its one spelling.
-func BookOf(groups []Group, assumedUntil []duty.Epoch) Book {
-	b := Book{}
-	for place, group := range groups {
-		entry := Entry{History: History{slices.Clone(group.Terms), group.Changed}}
-		for i := range entry.Terms {
-			entry.Terms[i].Name = Canonical(entry.Terms[i].Name)
-		}
-		if place < len(assumedUntil) {
-			entry.AssumedUntil = assumedUntil[place]
-		}
-		for _, validator := range group.Validators {
-			b[validator] = entry
-		}
-	}
-	return b
-}
-
 // IsBehind reports whether Merge would change some validator's terms.
 func (b Book) IsBehind(other Book) bool {
 	merged := maps.Clone(b)
@@ -251,11 +194,11 @@ func (b Book) Merge(other Book) {
 		if b[validator] = later; !isKnown || earlier.AssumedUntil >= later.AssumedUntil {
 			continue
 		}
-		awaiting := union(earlier.Awaiting, later.Awaiting...)
-		b[validator] = Entry{History{earlier.Terms, later.Changed}, earlier.AssumedUntil, awaiting}
+		notes := Notes{earlier.AssumedUntil, union(earlier.Replaced, later.Replaced)}
+		b[validator] = Entry{History{earlier.Terms, later.Changed}, notes}
 		for _, term := range later.Terms {
 			term.From = max(term.From, later.AssumedUntil)
-			b[validator] = Entry{History{b.With(validator, term), later.Changed}, earlier.AssumedUntil, awaiting}
+			b[validator] = Entry{History{b.With(validator, term), later.Changed}, notes}
 		}
 	}
 }

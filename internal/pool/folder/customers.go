@@ -7,11 +7,9 @@ import (
 	"maps"
 	"os"
 	"reflect"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/store"
@@ -28,23 +26,15 @@ type signedCustomers struct {
 	Groups    []customers.Group  `codec:"2,groups"`             // each validator is in at most one
 	Signer    manifest.Key       `codec:"3,hot_key"`            // the signer. The store's copy counts only if the log names this key
 	Signature manifest.Signature `codec:"4,signature,unsigned"` // by that key
-	// AssumedUntil has, for each group, the epoch before which another copy's history counts over this one's.
-	AssumedUntil []duty.Epoch `codec:"100,assumed_until"`
-	// Awaited are the sales that come with a new fee recipient. What the former one gets is charged to the seller.
-	Awaited  []customers.Awaited `codec:"101,awaited_recipients"`
-	Unknown  codec.Unknown
-	Original codec.Original
+	Unknown   codec.Unknown
+	Original  codec.Original
 }
 
 func (s *signedCustomers) isWhole(pool manifest.Digest) bool {
 	return s.Pool == pool && s.Signer.Signed(manifest.SignedDigest(customersFormat, *s), s.Signature)
 }
 
-func (s *signedCustomers) book() customers.Book {
-	book := customers.BookOf(s.Groups, s.AssumedUntil)
-	book.Await(s.Awaited)
-	return book
-}
+func (s *signedCustomers) book() customers.Book { return customers.BookOf(s.Groups) }
 
 // Customers returns what the folder and the store know together. hotKey is the one that the log names.
 func (f *Folder) Customers(hotKey manifest.Key) (customers.Book, error) {
@@ -127,11 +117,9 @@ func (f *Folder) updateCustomers(signer manifest.Key, replacesForeign bool, chan
 	if change(book); len(book) == 0 {
 		return nil
 	}
-	next := signedCustomers{Pool: f.Pool, Signer: manifest.KeyOf(f.hotKey), Awaited: book.Awaited()}
-	next.Groups, next.AssumedUntil = book.Groups()
+	next := signedCustomers{Pool: f.Pool, Groups: book.Groups(), Signer: manifest.KeyOf(f.hotKey)}
 	isCurrent := func(one *signedCustomers) bool {
-		return one != nil && one.Signer == next.Signer && reflect.DeepEqual(one.Groups, next.Groups) &&
-			slices.Equal(one.AssumedUntil, next.AssumedUntil) && reflect.DeepEqual(one.Awaited, next.Awaited)
+		return one != nil && one.Signer == next.Signer && reflect.DeepEqual(one.Groups, next.Groups)
 	}
 	if isCurrent(copies[0]) && isCurrent(copies[1]) {
 		return nil

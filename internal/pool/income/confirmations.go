@@ -20,6 +20,7 @@ var confirmations = []func(valuer, context.Context, *Proposal) bool{
 	func(v valuer, _ context.Context, p *Proposal) bool {
 		return p.PayloadMissed && p.FeeRecipient == v.recipientOf(p)
 	},
+	valuer.isSignedAsBooked,
 }
 
 // settleValues is settle. But while there is no majority, it keeps the nodes with most blocks that have each confirmation.
@@ -62,6 +63,15 @@ func (v valuer) isPaidAsPromised(ctx context.Context, p *Proposal) bool {
 		paid.Add(paid, inner)
 	}
 	return paid.Cmp(promised) == 0
+}
+
+// isSignedAsBooked reports whether a withheld payload's bid has a signature just if a builder is said to have made it.
+func (v valuer) isSignedAsBooked(ctx context.Context, p *Proposal) bool {
+	if !p.PayloadMissed {
+		return false
+	}
+	body, err := v.past.Body(ctx, beacon.Header{Slot: p.Slot, Root: p.Root})
+	return err == nil && body.Bid.IsSigned == (p.Source == Bid)
 }
 
 func (v valuer) readBlock(ctx context.Context, p *Proposal) (body beacon.Body, b payload, err error) {

@@ -101,15 +101,16 @@ func (s *source) readProposals(ctx context.Context, d *draft, first duty.Slot, b
 		income.Proposals = append(income.Proposals, Proposal{Slot: slot, Validator: v.Index, Root: blocks[at].Root, RewardGwei: reward})
 	}
 	if uint64(len(blocks)) < s.chain.SlotsPerEpoch && len(s.Node.Pasts()) > 1 {
-		d.IsOdd = d.IsOdd || s.stateDeniesDuties(ctx, income)
+		byState, _ := s.past.ProposersInState(ctx, income.Epoch) // not every client serves that part of a state
+		isDenied := deniesDuties(byState, income)
+		d.IsOdd, d.HasSureMisses = d.IsOdd || isDenied, len(byState) > 0 && !isDenied
 	}
 	return nil
 }
 
-// stateDeniesDuties reports whether the node's state gives our validators other slots than its list of duties.
-// Nothing else shows who owed an empty slot. Not every client serves that part of a state.
-func (s *source) stateDeniesDuties(ctx context.Context, income *Epoch) bool {
-	byState, _ := s.past.ProposersInState(ctx, income.Epoch)
+// deniesDuties reports whether a node's state gives our validators other slots than its list of duties.
+// Nothing else shows who owed an empty slot.
+func deniesDuties(byState map[duty.Slot]duty.ValidatorIndex, income *Epoch) bool {
 	for slot, index := range byState {
 		at := slices.IndexFunc(income.Proposals, func(p Proposal) bool { return p.Slot == slot })
 		if at >= 0 && income.Proposals[at].Validator != index || at < 0 && slot > 0 && income.find(index) != nil {
@@ -117,6 +118,22 @@ func (s *source) stateDeniesDuties(ctx context.Context, income *Epoch) bool {
 		}
 	}
 	return false
+}
+
+// withoutMisses returns a copy in which nobody owed a block that the chain lacks.
+func (e *Epoch) withoutMisses() *Epoch {
+	rest := &Epoch{Epoch: e.Epoch, Leak: e.Leak, Proposals: slices.DeleteFunc(slices.Clone(e.Proposals), func(p Proposal) bool { return p.Missed })}
+	for _, v := range e.Validators {
+		if v.BlocksDue = v.BlocksIncluded; !v.isIdle() {
+			rest.Validators = append(rest.Validators, v)
+		}
+	}
+	return rest
+}
+
+// isIdle reports whether a validator owed nothing, and was neither paid nor fined.
+func (v *Validator) isIdle() bool {
+	return *v == Validator{Index: v.Index, EffectiveGwei: v.EffectiveGwei}
 }
 
 // readMiss books a block that a node's list of duties gives to one of our validators, and that its chain lacks.

@@ -24,8 +24,11 @@ type draft struct {
 	IsOdd bool
 	// IsRefuted says that the node's own balances bear out another node's draft, and not this one. It is never booked.
 	IsRefuted bool
-	Slashed   []duty.ValidatorIndex // in order, as of the epoch's end
-	Weights   []uint64              // of each slot's bid, when the chain decided whether to pay it; nil if the node does not tell
+	// HasSureMisses says that the node's state bears out who owed the epoch's empty slots.
+	HasSureMisses bool
+
+	Slashed []duty.ValidatorIndex // in order, as of the epoch's end
+	Weights []uint64              // of each slot's bid, when the chain decided whether to pay it; nil if the node does not tell
 }
 
 // end returns the first epoch on whose blocks the draft does not depend.

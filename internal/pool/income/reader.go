@@ -182,24 +182,45 @@ func (s *source) finalDrafts(ctx context.Context, epoch duty.Epoch, indices []du
 
 // settleDrafts returns what the beacon chain has paid some validators, and each node's weights of the bids.
 func settleDrafts(drafts []*draft, indices []duty.ValidatorIndex) (_ *Epoch, weights [][]uint64, _ error) {
-	byOddness := map[bool][]answer[*Epoch]{}
+	byOddness := map[bool][]answer[*draft]{}
 	for _, d := range drafts {
 		if d.IsRefuted {
 			continue
 		}
 		d.Income.Validators = slices.DeleteFunc(d.Income.Validators, func(v Validator) bool {
-			return !has(indices, v.Index) || v == Validator{Index: v.Index, EffectiveGwei: v.EffectiveGwei}
+			return !has(indices, v.Index) || v.isIdle()
 		})
 		d.Income.Proposals = slices.DeleteFunc(d.Income.Proposals, func(p Proposal) bool { return !has(indices, p.Validator) })
-		if byOddness[d.IsOdd] = append(byOddness[d.IsOdd], answer[*Epoch]{d.Node, &d.Income}); d.Weights != nil {
+		if byOddness[d.IsOdd] = append(byOddness[d.IsOdd], answer[*draft]{d.Node, d}); d.Weights != nil {
 			weights = append(weights, d.Weights)
 		}
 	}
 	if len(byOddness) == 0 {
 		return nil, nil, Disputed(drafts[0].Node + " has named rewards that its own balances refute, and no other node gives the epoch")
 	}
-	income, err := settle(byOddness[byOddness[false] == nil], func(e *Epoch) *Epoch { return e })
-	return income, weights, err
+	answers, incomeOf := byOddness[byOddness[false] == nil], func(d *draft) *Epoch { return &d.Income }
+	settled, err := settle(answers, incomeOf)
+	if err != nil {
+		if settled, _ = settle(withSureMisses(answers), incomeOf); settled == nil {
+			return nil, nil, err
+		}
+	}
+	return &settled.Income, weights, nil
+}
+
+// withSureMisses settles each difference that is only about missed blocks, if just one of the two nodes has a state
+// that bears its own out. Such a state proves no amount.
+func withSureMisses(answers []answer[*draft]) []answer[*draft] {
+	mended := slices.Clone(answers)
+	for i, unsure := range answers {
+		for _, sure := range answers {
+			ours, theirs := sure.value.Income.withoutMisses().firstDifference(unsure.value.Income.withoutMisses())
+			if ours == theirs && sure.value.HasSureMisses && !unsure.value.HasSureMisses {
+				mended[i].value = sure.value
+			}
+		}
+	}
+	return mended
 }
 
 func inOrder(indices []duty.ValidatorIndex) []duty.ValidatorIndex {

@@ -13,7 +13,7 @@ import (
 
 // This file settles a difference between two drafts by the validators' balances. A node is refuted only by its own word:
 // if one of its balances has changed by just what another node says was paid, and not by what it says itself.
-// A balance that may have had a withdrawal, a deposit or a slashing refutes nobody. Nor is a majority refuted.
+// Withdrawals are added back. A balance that may have had a deposit or a slashing refutes nobody. Nor is a majority refuted.
 
 // mostExamined is how many of the validators in dispute are looked at. One with no other movement is enough.
 const mostExamined = 16
@@ -101,35 +101,75 @@ func (r *Reader) refutes(ctx context.Context, past beacon.Past, p part, own *dra
 	}
 	for i, index := range disputed {
 		gwei, isKnown := moved[index]
-		surplus := gwei - p.booked(own.Income.find(index))
-		if !isKnown || !slices.Contains(claims[i], gwei) || surplus >= mayBeDeposit {
+		booked := p.booked(own.Income.find(index))
+		if !isKnown || gwei > slices.Max(claims[i]) || gwei-booked >= mayBeDeposit {
 			continue
 		}
-		if first, end := p.slots(s.chain, own.Income.Epoch); surplus > 0 || !s.mayHaveWithdrawn(ctx, index, first, end) {
+		if gwei > booked && slices.Contains(claims[i], gwei) { // no withdrawal explains a surplus
+			return true
+		}
+		first, end := p.slots(s.chain, own.Income.Epoch)
+		if withdrawn, err := s.withdrawn(ctx, index, first, end); err == nil && slices.Contains(claims[i], gwei+withdrawn) {
 			return true
 		}
 	}
 	return false
 }
 
-// mayHaveWithdrawn reports whether a payload of some slots has a withdrawal of a validator, or cannot be read.
-func (s *source) mayHaveWithdrawn(ctx context.Context, index duty.ValidatorIndex, first, end duty.Slot) bool {
+var errUnknownWithdrawal = errors.New("the execution nodes do not show a block's withdrawals")
+
+// withdrawn returns the gwei that the blocks of some slots have withdrawn from a validator's balance.
+// A block whose payload is withheld has taken its withdrawals all the same, and the next payload that comes lists them.
+// The blocks up to that one take none.
+func (s *source) withdrawn(ctx context.Context, index duty.ValidatorIndex, first, end duty.Slot) (gwei int64, _ error) {
 	span, err := s.past.Blocks(ctx, first, end-1) // the head may be in the last slot
-	return err != nil || slices.ContainsFunc(append(span.Blocks, span.After), func(block beacon.Header) bool {
-		body, err := s.past.Body(ctx, block)
-		if err != nil {
-			return true
+	var former beacon.Body
+	if err == nil && s.chain.RulesAt(span.Before.Slot).SeparatePayload {
+		former, err = s.past.Body(ctx, span.Before)
+	}
+	for isUnlisted := false; err == nil; span, err = s.past.Blocks(ctx, span.After.Slot+1, span.After.Slot+1) {
+		for _, block := range append(span.Blocks, span.After) {
+			body, err := s.past.Body(ctx, block)
+			if err != nil {
+				return 0, err
+			}
+			takes := former.Bid == nil || body.Bid == nil || body.Bid.Parent == former.Payload
+			if takes && isUnlisted { // then the former payload was not withheld
+				return 0, errUnknownWithdrawal
+			}
+			if former = body; isUnlisted || takes && block.Slot < end {
+				listed, isShown := s.listedIn(ctx, block.Slot, body.Payload, index)
+				gwei, isUnlisted = gwei+listed, !isShown
+			}
 		}
-		payloads, err := askAll(ctx, s.Reader, s.Executions, func(ctx context.Context, node *execution.Client) (*execution.Payload, error) {
-			return valuer{source: s, node: node}.findPayload(ctx, block.Slot, body.Payload)
-		})
-		if err != nil {
-			return body.Bid == nil // a builder may have withheld it
+		if !isUnlisted {
+			return gwei, nil
 		}
-		return slices.ContainsFunc(payloads, func(a answer[*execution.Payload]) bool {
-			return slices.ContainsFunc(a.value.Withdrawals, func(w execution.Withdrawal) bool { return uint64(w.From) == uint64(index) })
-		})
+		if span.After.Slot >= s.head {
+			return 0, errUnknownWithdrawal
+		}
+	}
+	return 0, err
+}
+
+// listedIn returns the gwei of a validator's withdrawals in a payload, if each execution node that has it agrees.
+func (s *source) listedIn(ctx context.Context, slot duty.Slot, hash duty.Root, index duty.ValidatorIndex) (_ int64, isShown bool) {
+	sums, _ := askAll(ctx, s.Reader, s.Executions, func(ctx context.Context, node *execution.Client) (gwei int64, _ error) {
+		payload, err := valuer{source: s, node: node}.findPayload(ctx, slot, hash)
+		if err != nil {
+			return 0, err
+		}
+		for _, w := range payload.Withdrawals {
+			if uint64(w.From) == uint64(index) {
+				gwei += int64(w.Gwei)
+			}
+		}
+		return gwei, nil
 	})
+	if sums == nil || slices.ContainsFunc(sums, func(a answer[int64]) bool { return a.value != sums[0].value }) {
+		return 0, false
+	}
+	return sums[0].value, true
 }
 
 // movedByBlocks returns what an epoch's blocks have added to some balances. The step before them pays older attestations.

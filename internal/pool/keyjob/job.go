@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -98,6 +99,22 @@ func ordered(v *poolstate.Validator) *Job {
 
 // Create returns the job for a new key's open move.
 func Create(v *poolstate.Validator) *Job { return ordered(v) }
+
+// CheckFirstImport fails if a key's members could sign although one of them has seen it live: more than f are lax, as
+// calls.Conns.IsLax has it, and f others may lie. A second import is not held to that, since its history must reach them.
+func CheckFirstImport(roster manifest.Roster, members []cluster.OperatorID, isLax func(cluster.OperatorID) bool) error {
+	var names []string
+	for _, id := range members {
+		if isLax(id) {
+			names = append(names, roster[id].Name)
+		}
+	}
+	if most := cluster.Tolerated(len(members)); len(names) > most {
+		return fmt.Errorf("%s run v0.3.0, which can sign for an imported key that another member has seen live. "+
+			"Only %d of its %d members may: have them upgrade, or name others with --committee", strings.Join(names, ", "), most, len(members))
+	}
+	return nil
+}
 
 // Import returns the job for an open import. The history must lie over all that the key has signed.
 func Import(v *poolstate.Validator, secret *tbls.SecretKey, history duty.Watermark) *Job {

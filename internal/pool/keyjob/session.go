@@ -80,6 +80,9 @@ func (a *attempt) runSessions(jobs []*Job, expiry duty.Epoch) {
 	a.introduce(prune())
 	a.step("dealing")
 	calls.Ask(a.conns, keyapi.Open, prune(), (*session).open)
+	for _, s := range live {
+		a.checkMembers(s)
+	}
 	calls.Ask(a.conns, keyapi.Deal, prune(), (*session).deal)
 	calls.Ask(a.conns, keyapi.Receive, prune(), (*session).receive)
 	a.step("storing")
@@ -174,6 +177,13 @@ func (s *session) open(ask calls.Asker[keyapi.Opening, keyapi.Joining]) {
 			s.ExcuseFromDealing(m.ID)
 			s.job.blame(m.ID, why)
 		})
+	}
+}
+
+// checkMembers follows open, by when each member has said what it runs.
+func (a *attempt) checkMembers(s *session) {
+	if s.imported != nil && s.Generation == 0 {
+		s.job.Err = cmp.Or(s.job.Err, CheckFirstImport(a.conns.Operators, s.Members.IDs(), a.conns.IsLax))
 	}
 }
 

@@ -92,7 +92,7 @@ func (l *OldLog) readDropped(ctx context.Context, s *store.Store) (dropped, erro
 			for _, o := range slices.Concat(entry.Sharings, entry.Watermarks) {
 				if !l.State.Has(o) && !doubted[o.PublicKey] {
 					doubted[o.PublicKey] = true
-					d.doubts = append(d.doubts, doubtOfHolders(o.PublicKey, keeper+" has a sharing or a watermark of it on a branch that the log has left"))
+					d.doubts = append(d.doubts, l.doubtOfDropped(o, keeper))
 				}
 			}
 		}
@@ -105,6 +105,17 @@ func (l *OldLog) readDropped(ctx context.Context, s *store.Store) (dropped, erro
 		d.told[l.State.Operators[id].Member()] = isAll
 	}
 	return d, err
+}
+
+// doubtOfDropped promises no halt of a generated key that the log lacks, since an opening can name only the log's keys.
+func (l *OldLog) doubtOfDropped(o poollog.Outcome, keeper string) Doubt {
+	why := keeper + " has a sharing or a watermark of it on a branch that the log has left"
+	v := l.State.Validators[o.ValidatorID]
+	if isLogged := v != nil && len(v.Generations) > 0; isLogged || o.ValidatorID == manifest.ImportID(o.PublicKey) {
+		return doubtOfHolders(o.PublicKey, why)
+	}
+	return doubt(o.PublicKey, why+". The migrated pool will lack it, and CAN NEITHER HALT, MOVE NOR EXIT IT: its members may sign on, "+
+		"and its stake can leave only by a withdrawal request")
 }
 
 // fetchDropped returns an operator's entries that the log lacks, as far as it answers: those of its own copy, and those

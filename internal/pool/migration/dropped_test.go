@@ -1,7 +1,9 @@
 package migration
 
 import (
+	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,5 +62,17 @@ func TestWhenAKeyMayBeImportedAfterATakeover(t *testing.T) {
 				t.Errorf("got %v, want %q", err, c.refusal)
 			}
 		})
+	}
+}
+
+func TestADoubtPromisesNoHaltOfAGeneratedKeyThatTheLogLacks(t *testing.T) {
+	f := newFleet(t)
+	other := &oldlog.Pool{State: f.State, Entries: slices.Clip(f.Entries), Shares: f.Shares}
+	other.Create(testpool.ValidatorID(2), testpool.Secret(2), testpool.IDs(1, 4))
+	f.operators[2].dropped = other.Entries[len(other.Entries)-1:]
+	_, err := f.draft(Choices{})
+	doubted, isDoubt := errors.AsType[*DoubtError](err)
+	if !isDoubt || len(doubted.Doubts) != 1 || doubted.Doubts[0].Halts || !strings.Contains(err.Error(), "CAN NEITHER HALT, MOVE NOR EXIT IT") {
+		t.Errorf("got %v, want a doubt that promises no halt", err)
 	}
 }

@@ -106,6 +106,7 @@ func (w *Watcher) Run(ctx context.Context) error {
 	reader := &chainReader{node: w.Node, history: w.History}
 	w.registry.Store(reader.read(ctx, roster, roster.pace().patience()))
 	w.workers.Go(func() { w.followChain(ctx, reader) })
+	w.workers.Go(func() { w.followForks(ctx) })
 	w.workers.Go(func() { w.followEarnings(ctx) })
 	w.workers.Go(func() { w.followIzar(ctx) })
 	w.awaitFirstWords(ctx)
@@ -200,6 +201,12 @@ func (w *Watcher) followRoster(ctx context.Context) {
 			w.adopt(ctx, roster)
 		}
 		wait.Sleep(ctx, min(restFactor*time.Since(began), w.pace().epoch))
+	}
+}
+
+func (w *Watcher) followForks(ctx context.Context) {
+	for w.Node != nil && wait.Sleep(ctx, w.pace().epoch) {
+		w.Node.Reexamine(ctx)
 	}
 }
 

@@ -16,11 +16,11 @@ An outside tester ran these. The scripts need root and `unshare`. Those that use
 ## Only read
 
 - The vault's spares, and the question to an unlinked member. No run cut a vault, or restored such a member.
-- `askWhetherLost` takes a member's word only if it has no certificate of the key. An unlinked member that is restored to after an earlier move away from it has one, and may hold up a second import's check.
-- A member that passes by f + 1 verdicts does not raise `LeastSource`. If those verdicts are from v0.3.0, nobody has raised it after a late check.
-- Peers keep the token from before a move. So a reboot within 90 seconds of a new link should count as that move again, however long ago it was, if no other new keeper came between.
-- `Contents.Outdates` ignores a sighting. An operator on an old disk should replace the only backup that has one.
-- `logkeeper` sets a block's time to zero while it knows no genesis. The confirmation then fails, and should blame a healthy node for an old state. So should a node's rate limit on the second call.
+- `askWhetherLost` takes a member's word only if it has no certificate of the key. An unlinked member that is restored to after an earlier move away from it has one, and may hold up a second import's check. That was not run. A second doubt was that a failed call or a refusal counts as a denial. It does not: `TestOnlyAnUnlinkedMemberThatSaysItLacksTheKeyDeniesASighting`.
+- A member that passes by f + 1 verdicts does not raise `LeastSource`. If those verdicts are from v0.3.0, nobody has raised it after a late check. Since shown and fixed: [S1720](../../../bugs/S1720.md).
+- Peers keep the token from before a move. So a reboot within 90 seconds of a new link should count as that move again, however long ago it was, if no other new keeper came between. Since shown and marked: [M1722](../../../bugs/M1722.md).
+- `Contents.Outdates` ignores a sighting. An operator on an old disk should replace the only backup that has one. Since shown and fixed: [L1721](../../../bugs/L1721.md).
+- `logkeeper` sets a block's time to zero while it knows no genesis. The confirmation then fails, and should blame a healthy node for an old state. So should a node's rate limit on the second call. A second reading found no bug here. The confirmation takes the block's `ownTime`, which stays, and `TestRecordsFromBeforeGenesisCountWithNoGenesisTime` reads a lane in that state. After a rate limit the error quotes the node, and says only that the unconfirmed answer may be old.
 
 ## Not tried
 

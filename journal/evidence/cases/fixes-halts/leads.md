@@ -19,18 +19,28 @@ An outside tester ran these on real processes, once each. The verdicts are those
 
 `mixed-releases.py` on v0.3.0 with `far-faulty-leaders.yaml`, where three of seven upgrade, failed its audit: 179 of 185 eligible duties and 35 of 37 blocks landed. The misses were in two slots, while other runs loaded the same cores. It was not repeated, so the cause is open.
 
-## Open: a left-out import
+## A left-out import
 
 `left-out-import.py` ran twice at 822a8e18. The holders of an import that the migrated log lacks attest on after the migration. With their node down and the guardian's `.dealt-imports.json` lost, a second import to other members succeeds, and the keys attest. Nobody was slashed in the seven epochs after that node returned. The reason is unknown: a returned holder showed no problem in its status, so both committees may have been free to sign.
+With their execution node still down they were slashed: [S1700](../../../bugs/S1700.md), now fixed.
 
 ## Only read
 
 - `hasDroppedOut` and `tripTo`: no flaw was found.
 - `SetView` revokes kept passes for `Halted`, and not for `EndedByOpening`. Restarts during a migration showed no harm.
+  It is no bug. A kept pass counts only under a new lease, and a reading with no opening gives one that ends before the former members may sign. The model `leases` has such a restart, as has `TestTheKeptPassOfALeftOutMoveEndsWithTheLease`.
+
+## Tried by a developer
+
+| Lead | Result |
+|---|---|
+| A left-out generated key that had moved | It slashed: [S1880](../../../bugs/S1880.md) |
+| Another pool's plans hide that a disk has lain idle | They do not, since a start marks the keys of all pools: `TestAnotherPoolsPlansAndOpeningPassNoKeyOnADiskThatHasRested` |
+| Execution nodes fail between an opening's block and its finality | The halted key casts no vote, and the others resume with the nodes: `TestExecutionNodesFailBetweenAnOpeningAndItsFinality`, in virtual time. A first draft expected two working witnesses to carry the members with no node. They do not if those have ever had a seat in a halted key, which is the lease's rule |
 
 ## Not tried
 
-- A reorg of the opening, and then a restart, at a holder whose halt is only in memory.
-- An unmigrated pool that proposes all of its chain's blocks. After two epochs with no block it has no lease and cannot vouch, so it may stop for good.
+- A reorg of the opening, and then a restart, at a holder whose halt is only in memory. A reorg between two openings was [S1701](../../../bugs/S1701.md).
+- An unmigrated pool that proposes all of its chain's blocks. After two epochs with no block it has no lease and cannot vouch, so it may stop for good. That is [M1702](../../../bugs/M1702.md).
 - A lost definition at the holders of a halted key.
 - The changes of 822a8e18.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Restored witnesses migrate a pool without an import of v0.2.0. Then the holders' node goes down.
-The owner imports the silent keys into the same pool again, and the holders' node comes back.
+"""Restored witnesses migrate a pool without an import of v0.2.0. Then the holders' nodes go down.
+The owner imports the silent keys into the same pool again, and only the holders' beacon node comes back.
 
 --control: the images are from after the import, so the migration keeps it.
 --queued: no node is down, and the keys become active only after the second import.
@@ -30,15 +30,16 @@ def check(w):
     if not QUEUED:
         w.deposit(*keys)
     w.await_votes(others or keys)
-    node = Node(w)
-    w.upgrade(SECOND, "--beacon", node.url)
+    node, execution = Node(w), Node(w)
+    w.upgrade(SECOND, "--beacon", node.url, "--execution", execution.url)
     w.await_votes(others or keys, w.epoch() + 1)
     each(lambda name: w.run(NEW, "splitkey", "restart", "--dir", name), SECOND)  # their pass then needs no listed peers
     if not CONTROL:
         os.remove(w.path("pool-guardian.vault.dealt-imports.json"))  # the image of that machine lacks it
     w.migrate_from_images()
+    w.wait_epochs(5)
     say(len(w.voted_after(w.epoch() - 2)), "keys attest after the migration")
-    node.cut = not QUEUED
+    node.cut = execution.cut = not QUEUED
     again = w.pool(NEW, *w.importing("keys", FIRST), must=False)
     say(again.stdout)
     if QUEUED:

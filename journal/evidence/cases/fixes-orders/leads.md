@@ -21,3 +21,18 @@ By an outside tester. The scripts take the programs from `$SPLITKEY_BIN`, and th
 
 ## Not tried
 Real geth, abandoning a leanXMSS ceremony (d36c07c2, not read either), API jobs, a shared store, a draft's backing against a thief, and a new folder that must find the operators by a memo.
+
+## What v0.3.0 left unfinished
+
+A developer ran `what-v030-left-unfinished.py` at 81d8ed43, once for each row. All held: each deposit was in one file, which verified, and its key attested.
+
+| Left by v0.3.0 | Killed so many seconds after its first transaction |
+|---|---|
+| A guardian's batch | 0 (at an earlier commit), 3, 6, 9, 12 |
+| A delegated batch | 0, 5, 9 |
+| A plan with no name | 5, 9 |
+| An API job | 0, 4 (at an earlier commit), 7, 10 |
+| A batch whose transactions wait for another wallet (at an earlier commit) | |
+| 25 drafts, each applied twice but for the exit (the last seven at 8bd0b035) | |
+
+The drafts were of `refresh`, `move`, `resize`, `replace`, `create`, `top-up`, `exit`, `policy`, `withdrawal-address`, `labels`, `bar`, `rule`, `delegate`, `revoke`, `hot-key`, `delay`, `import`, `stop`, `settings apply`, `add`, `vouch`, `discard` and `cancel`. Those of `guardian` and `free` were not tried.

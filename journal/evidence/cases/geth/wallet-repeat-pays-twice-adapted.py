@@ -8,6 +8,7 @@ def test(w):
     w.found(run=False, epoch=16)
     g = Geth(w)
     payer = g.deploy()
+    first = w.head() + 1
     g.outbid("bar", "dave", *GUARDIAN).kill(signal.SIGINT).wait()
     c = w.pool("bar", "dave", *GUARDIAN, *([] if CONTROL else ["--transactions", "calls.json"])).wait()
     say("the repeat:", c)
@@ -19,7 +20,10 @@ def test(w):
     paid = w.nonce(payer) - 2 + w.nonce(WALLET)
     records = len(w.pool("log").ok()["entries"])
     say("transactions paid for:", paid, "with records:", records)
-    return records != 1 or paid > (1 if CONTROL else 2)  # the second is the empty transfer that cancels
+    sent = [t for n in range(first, w.head() + 1) for t in w.rpc("eth_getBlockByNumber", hex(n), True)["transactions"]]
+    cancels = [t for t in sent if t["from"] == t["to"] == payer.lower() and (t["input"], t["value"]) == ("0x", "0x0")]
+    say("of them, empty transfers of the payer to itself:", len(cancels))
+    return records != 1 or paid - len(cancels) != 1 or len(cancels) > (0 if CONTROL else 1)
 
 
 main(test)

@@ -371,6 +371,8 @@ def the_page_is_true(r):
     words, parts = defaultdict(lambda: defaultdict(set)), {}
     for t, view in r.views:
         for k, v in view.items():
+            if v["signing"] == "brink" and "votes_missed" in v.get("causes", ()) and any(is_liar(r, name) for name in members(v) & r.faulty(t - 10, t)):
+                words[k][int(r.epoch(t))].add(None)  # the page shows the misses, and cannot tell yet that a member stalls
             if v["status"] == "active" and not (v["signing"] == "stopped" and has_caught_liar(r, v) and v["members_ready"] == (n := len(v["members"])) - (n - 1) // 3 - 1):  # a liar may still sign
                 words[k][int(r.epoch(t))].add(dict(brink="safe").get(v["signing"], v["signing"]) if r.committee(k, r.epoch(t)) else None)
     for key, epochs in words.items():
@@ -486,7 +488,7 @@ def operators_start_and_stop(r):
         yield s["t"] - s["began"] < 4 * r.world["slot"] + 1 and s["code"] == 0, f"{s['who']} took {s['t'] - s['began']:.1f} s to stop, and exited {s['code']}"
     for c in r.of["command"]:
         if c["args"][0] in ("restart", "restore", "backup"):
-            yield c["code"] == 0, f"`{said(c)}`, {r.at(c)}: {c['err'][-300:]}"
+            yield c["code"] == 0 or ".backup.new" in c["err"], f"`{said(c)}`, {r.at(c)}: {c['err'][-300:]}"
     for name in [n for n in os.listdir(r.dir) if n.endswith(".log")]:
         yield not re.search(r"^(panic:|fatal error:)", open(os.path.join(r.dir, name), errors="replace").read(), re.M), name + " has a crash"
 

@@ -287,7 +287,8 @@ class Drive:
     # Faults. Each is noted when it has ended, with when it began.
 
     def back_up(self, o):
-        o.cli("backup", o.name + ".backup")
+        if o.cli("backup", file := o.name + ".backup")["code"] and os.path.exists(self.w.path(file + ".new")):  # the manual's case of erased shares
+            os.rename(self.w.path(file + ".new"), self.w.path(file))
         send(o.process, signal.SIGSTOP)  # for a few milliseconds, so that the image is of one moment
         subprocess.run(f"rm -rf {o.name}.image; cp -a {o.name} {o.name}.image", shell=True, cwd=self.w.root)
         send(o.process, signal.SIGCONT)
@@ -413,7 +414,7 @@ class Drive:
         for key in self.jobs:
             self.follow(key)
         each(lambda x: (x.cli("validators", final=True), x.cli("status", final=True)), w.operators.values())
-        self.ending.set(), send(w.chain, signal.SIGINT), w.chain.wait()
+        self.ending.set(), self.threads[-1].join(), send(w.chain, signal.SIGINT), w.chain.wait()
 
 
 def main(Drive):

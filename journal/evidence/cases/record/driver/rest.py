@@ -76,6 +76,10 @@ def drafts(w):
               ["import", file, *KEYSTORE, "--no-history", "--customer", "imp"], ["move", keys[1], "--to", "alice,bob,carol,erin"], ["refresh", keys[2]],
               ["policy", "--graffiti", "g"], ["rule", "--spares", "erin", "--after", "1h", "--pause", "2h"], ["bar", "erin"],
               ["withdrawal-address", "0x" + "44" * 20], ["exit", keys[2], "--save", "exits.json"], ["stop", file, *KEYSTORE, "--export", "stopped.json", "--yes"]]
+    for o in list(w.operators.values())[1:]:  # an import bears only one member on v0.3.0
+        o.stop()
+        o.bin = BIN
+        o.start()
     for i, args in enumerate(orders):
         drafted = w.pool(*args, "--draft", draft := f"draft-{i}.json")
         if drafted["error"] != "needs_guardian":
@@ -88,7 +92,7 @@ def drafts(w):
     print(must(w.pool("settings", "list", bin=BIN)))
 
 
-TOURS = dict(log_room=dict(slot=1), machine={}, drafts=dict(slot=1, bin=V030), narrow_key=dict(slot=1, chain_flags=("--izar-after", "110")))
+TOURS = dict(log_room=dict(slot=1), machine={}, drafts=dict(slot=1, bin=V030), narrow_key=dict(chain_flags=("--izar-after", "56")))
 
 if __name__ == "__main__":
     world = World(sys.argv[2], **TOURS[sys.argv[1]])

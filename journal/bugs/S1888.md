@@ -1,0 +1,11 @@
+# S1888: the guardian's vouch for a restored disk lets its member surround a vote
+
+**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It lies outside the [safety assumptions](../../docs/safety.md#assumptions).
+
+**Found by.** A reader of the README, as a way to slash with no marked test.
+
+**How it shows.** A member votes, and is restored. Its node names an old source, and the pool vouches for the disks. The member may then surround its vote. A thief of the guardian's key can give that vouch, or move a key to members that collude, which is [S1886](S1886.md).
+
+**Why no fix is possible.** The thief's mandate is the owner's, byte for byte. A vouch is for the case in which nothing shows whether a disk is current: see [S1345](S1345.md).
+
+**Test.** Expected to fail: `TestARestoredDiskThatTheGuardianVouchesForSurroundsNoVote`.

@@ -1,0 +1,36 @@
+package keeper
+
+import "testing"
+
+// Each of these breaks an assumption, and no rule.
+const (
+	wrongVouch flaw = "a person vouches for any disk"
+	unnoticed  flaw = "one member is resumed from a snapshot, and does not notice"
+	allBehind  flaw = "one member starts with all of its clocks in the last epoch"
+
+	vouchOwnsEpoch flaw = "a person vouches for any disk, and that gives the start epoch"
+)
+
+func TestWhatEachBrokenAssumptionAllows(t *testing.T) {
+	oneEpoch := func(f flaw) rules {
+		return rules{flaw: f, epochs: 2, sources: 1, slots: 2, vouches: true, moves: true, bare: 2}
+	}
+	search(t, "wrong vouches, and two slots", oneEpoch(wrongVouch), safe)
+	search(t, "wrong vouches, and two sources", rules{flaw: wrongVouch, epochs: 2, vouches: true}, safe)
+	search(t, "wrong vouches, and two epochs", rules{flaw: wrongVouch, vouches: true, bare: 3}, surroundVote)
+	for _, f := range []flaw{vouchOwnsEpoch, unnoticed, allBehind} {
+		search(t, string(f), oneEpoch(f), doubleVote)
+	}
+}
+
+func (r *rules) vouchesWrongly() bool { return r.flaw == wrongVouch || r.flaw == vouchOwnsEpoch }
+
+// goBack takes a member back with no start that it could place in slot c.
+func (r *rules) goBack(c int8, try attempt) {
+	if r.flaw == unnoticed {
+		try("is resumed from just before its vote", none, func(n *member) { n.stored = 0 })
+	}
+	if r.flaw == allBehind {
+		try("starts as if in the last epoch", none, func(n *member) { r.start(n, c, none); n.owns = c / r.slots })
+	}
+}
