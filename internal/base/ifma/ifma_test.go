@@ -57,7 +57,8 @@ func TestNoKernelBranchesOrIndexesOnAValue(t *testing.T) {
 }
 
 func TestTheChoiceOfAnEntryOnlyShiftsAndMasks(t *testing.T) {
-	_, listing, _ := strings.Cut(runGo(t, "GOARCH=amd64", "build", "-gcflags=-S", "."), "ifma.choose STEXT")
+	// A new -D forces a compile. The build cache may hold the package without its listing.
+	_, listing, _ := strings.Cut(runGo(t, "GOARCH=amd64", "build", "-gcflags=-S -D="+t.TempDir(), "."), "ifma.choose STEXT")
 	listing, _, _ = strings.Cut(listing, " STEXT")
 	instructions := regexp.MustCompile(`(?m)\.go:\d+\)\t(.*)$`).FindAllStringSubmatch(listing, -1)
 	plain := regexp.MustCompile(`^((TEXT|FUNCDATA|PCDATA|RET).*|(MOV|SHR|SAR|SHL|AND|OR|XOR|NEG|XCHG)[LQ]\t[^(]*|NOP)$`)
