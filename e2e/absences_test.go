@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // Tries every length and phase. Off, since that takes eight minutes of a large machine. Turn it on, by `make absences`,
@@ -103,6 +104,7 @@ func (a absenceRun) scenario(finality bool) string {
 
 // With one member of four dead, the other three are all stopped or restarted at once. They may lose the slots that they were away, and the next.
 func TestShortAbsencesCostOnlyTheirSlotsAndTheNext(t *testing.T) {
+	tier.Also(t, "absences", "-every-absence")
 	t.Parallel()
 	runs := compactAbsences
 	if *everyAbsence {

@@ -24,6 +24,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/keys/ceremony"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 )
@@ -31,6 +32,7 @@ import (
 var ceremonyLeaves = flag.Uint("ceremony-leaves", 2048, "the size of the key that the ceremony's script makes")
 
 func TestScriptACeremonysKeySignsAtItsLastLeaf(t *testing.T) {
+	tier.Also(t, "whole-key", "-ceremony-leaves=262144")
 	s, result := awaitScript(t, "ceremony.sh"), t.TempDir()
 	s.env = []string{fmt.Sprint("LEAVES=", *ceremonyLeaves), "RESULT=" + result}
 	s.longer = time.Duration(*ceremonyLeaves) * 20 * time.Millisecond

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 var endurance = flag.String("endurance", "", "run the tests that are too long or large for `make test`, and keep their records in this folder")
@@ -28,6 +29,7 @@ func startLong(t *testing.T, name string) *run {
 }
 
 func TestEnduranceOfARollingRestart(t *testing.T) {
+	tier.Also(t, "endurance", "-endurance=$RUNS")
 	r := startLong(t, "rolling-restart-under-load")
 	report := r.held()
 	x := report.Extras
@@ -104,6 +106,7 @@ func TestALeakIsNotFlat(t *testing.T) {
 }
 
 func TestEnduranceOf2000Slots(t *testing.T) {
+	tier.Also(t, "endurance", "-endurance=$RUNS")
 	const watched = 6 // the operators that the scenario never restarts
 	r := startLong(t, "endurance")
 	r.await("cluster.json")

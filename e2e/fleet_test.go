@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/released"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -60,6 +61,7 @@ func newFleet(t *testing.T, release string) *fleet {
 }
 
 func newFleetWithNoKeys(t *testing.T, release string) *fleet {
+	tier.Bursts(t)
 	t.Parallel()
 	takeTurnFor(t, walkThroughWork, 5*time.Minute)
 	f := &fleet{stage: &stage{T: t, dir: t.TempDir(), group: must(machine.NewGroup()), running: map[string]*machine.Process{}}}

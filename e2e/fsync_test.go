@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // A line of strace: the thread, the time, and a call that starts or, after another thread's, resumes.
@@ -25,6 +26,7 @@ var traced = regexp.MustCompile(`^(\d+) +([\d.]+) (?:<\.\.\. (\w+) resumed>|(\w+
 //
 // On a stream such a frame is one long write. By datagram it is cut up, and begins with a datagram of the full size.
 func TestFsyncCompletesBeforeThePartialIsWritten(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	if _, err := exec.LookPath("strace"); err != nil {
 		t.Skip("skipped: install strace to run this test")

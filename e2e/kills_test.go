@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -48,6 +49,7 @@ type killing struct {
 }
 
 func TestKillsAtEveryStepOfADKG(t *testing.T) {
+	tier.Also(t, "key-faults", "-every-victim")
 	t.Parallel()
 	cases := map[string][]string{"the pool": {"pool"}, "a member": {"2"}}
 	if *everyVictim {

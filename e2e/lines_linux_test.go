@@ -23,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -100,6 +101,7 @@ func (s *stage) serveMadeUpPool(name string, like manifest.PoolDefinition, count
 
 // A stranger who knows the pool's id calls as fast as it can, and 280 keys of a second pool hoard lines and requests.
 func TestAnOperatorStaysSmallAndSignsThroughAFloodOfLines(t *testing.T) {
+	tier.Alone(t)
 	const length, mostMiB, mostFiles = 2 * time.Minute, 300, 2500
 	t.Parallel()
 	takeTurn(t, stageWork+2*roomOfACore)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -63,6 +64,7 @@ func (s *stage) stopGracefully(name string) {
 }
 
 func TestOperatorGoesOnWhenNobodyReadsItsLog(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	const overflow = 4000 // warnings, which fill the pipe and the operator's buffer
 	s := newStage(t, "")

@@ -9,10 +9,12 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/released"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The halts are written into the draft. With --accept they would take a partition between the pool and those holders.
 func TestScriptAPoolsHoldersOnTheSecondReleaseStopAtAHaltOnceItMigrates(t *testing.T) {
+	tier.Also(t, "migration", "-long-migration")
 	if !*longMigration {
 		t.Skip("skipped: `make migration` runs this")
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -53,6 +54,7 @@ func (r *run) awaitVotes(dir string, validators int) {
 }
 
 func TestOperatorsCommands(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	r := plain(t, "validators: 4\nslots: 1000\n")
 	dir := record.OperatorDir(r.dir, 1)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/packets"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // These tests measure, through the kernel's own sockets, what the lab's real packets deliver.
@@ -175,6 +176,7 @@ func (l lab) download(id uint32, address string, patience time.Duration) int64 {
 }
 
 func TestPacketsTakeTheirRoundTrip(t *testing.T) {
+	tier.Alone(t)
 	l := openLab(t, "network: {rtt_ms: [[10, 200], [200, 30]]}")
 	l.echo(2)
 	l.echo(3)
@@ -185,6 +187,7 @@ func TestPacketsTakeTheirRoundTrip(t *testing.T) {
 }
 
 func TestPacketsAreLostBetweenRegions(t *testing.T) {
+	tier.Alone(t)
 	l := openLab(t, "network: {rtt_ms: [[0, 0], [0, 0]], loss_percent: 3}")
 	const sent = 10_000
 	for _, path := range []struct {
@@ -207,6 +210,7 @@ func TestPacketsAreLostBetweenRegions(t *testing.T) {
 }
 
 func TestPacketsShareOneUplink(t *testing.T) {
+	tier.Alone(t)
 	l := openLab(t, "network: {uplink_mbit: 10}")
 	type arrivals struct {
 		datagrams int
@@ -244,6 +248,7 @@ func TestPacketsShareOneUplink(t *testing.T) {
 }
 
 func TestPacketsCarryTCPAtTheUplinksRate(t *testing.T) {
+	tier.Alone(t)
 	l := openLab(t, "network: {rtt_ms: [[20]], uplink_mbit: 10}")
 	const size = 4_000_000
 	l.serveBytes(must(l.Host(1).Listen(l.at(1).String())), size)
@@ -257,6 +262,7 @@ func TestPacketsCarryTCPAtTheUplinksRate(t *testing.T) {
 }
 
 func TestPacketsReachANATOnlyAsAnswers(t *testing.T) {
+	tier.Alone(t)
 	l := openLab(t, "events: [{who: {ids: [1, 2]}, do: nat}]")
 	const size = 100_000
 	for id := range uint32(5) {
@@ -287,6 +293,7 @@ func TestPacketsReachANATOnlyAsAnswers(t *testing.T) {
 }
 
 func TestPacketsFindAMovedHostOnlyAtItsNewAddress(t *testing.T) {
+	tier.Alone(t)
 	l := openLab(t, "")
 	l.echo(1)
 	old := l.at(1)
@@ -297,6 +304,7 @@ func TestPacketsFindAMovedHostOnlyAtItsNewAddress(t *testing.T) {
 }
 
 func TestPacketsMeetTheNetworksEvents(t *testing.T) {
+	tier.Alone(t)
 	l := openLab(t, `
 events:
   - {at: 0, for: 10, who: {ids: [1]}, do: slow, delay_ms: 80}
@@ -333,6 +341,7 @@ events:
 }
 
 func TestPacketsSpareThePathToTheBeaconNode(t *testing.T) {
+	tier.Alone(t)
 	l := openLab(t, `
 network: {rtt_ms: [[600000]], loss_percent: 100, uplink_mbit: 0.001}
 events: [{who: {ids: [1]}, do: nat}, {who: {ids: [1]}, do: isolate}]

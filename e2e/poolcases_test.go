@@ -28,6 +28,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -189,6 +190,8 @@ var poolCases = []struct {
 }
 
 func TestThePoolSeesEachCase(t *testing.T) {
+	tier.Quick(t, "nodes_stop", "link")
+	tier.Alone(t)
 	playPoolCases(t, func(string, sight, *watch.Report, []watch.Epoch) {})
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 var releaseDir = flag.String("release", "", "test the release that `make release` has left in this folder")
@@ -42,6 +43,7 @@ func outputOf(t *testing.T, cmd *exec.Cmd) string {
 }
 
 func TestReleasedProgramsAreStaticAndRun(t *testing.T) {
+	tier.Also(t, "release-test", "-release=$RUNS/release/first")
 	for arch, emulator := range map[string]string{"amd64": "qemu-x86_64", "arm64": "qemu-aarch64"} {
 		dir := t.TempDir()
 		archive := releaseFile(t, arch+".tar.gz")
@@ -98,6 +100,7 @@ func (c *container) command(args ...string) *exec.Cmd {
 }
 
 func TestReleasedImageRunsAnOperator(t *testing.T) {
+	tier.Also(t, "release-test", "-release=$RUNS/release/first")
 	c := unpack(t, releaseFile(t, "amd64.image.tar"))
 	password := filepath.Join(c.root, "run/secrets/password")
 	check(os.MkdirAll(filepath.Dir(password), 0o755))

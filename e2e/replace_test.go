@@ -22,6 +22,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
@@ -44,6 +45,8 @@ type replacement struct {
 // One command moves the seats of the dead operator 1, and the next ones add validators, while others lie to the pool
 // and in consensus. Then operator 1 is back, with its old shares. The audit judges the partials of both generations.
 func TestReplacingADeadOperatorCostsAtMostOneAttestation(t *testing.T) {
+	tier.Also(t, "key-faults", "-replace=../scenarios/replace-300-seats.yaml")
+	tier.Also(t, "key-faults", "-replace=../scenarios/replace-three-liars.yaml")
 	t.Parallel()
 	r := &replacement{run: start(t, *replaceScenario, "--keys", "dkg")}
 	r.awaitKeys(*replaceScenario)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const faults = "../scenarios/faults/"
@@ -118,6 +119,7 @@ var floods = []string{faults + "none.yaml", faults + "lie-flood.yaml", faults + 
 const mostOperatorsTwice = 7
 
 func TestScenarios(t *testing.T) {
+	tier.Quick(t, "^tiny$", "^kill-power-loss$")
 	t.Parallel()
 	paths, err := filepath.Glob(faults + "*.yaml")
 	if err != nil || len(paths) == 0 {
@@ -187,6 +189,7 @@ func hadTeeth(r *run, path string, report record.Report) {
 }
 
 func TestFloodsDoNotDoubleMemory(t *testing.T) {
+	tier.Alone(t)
 	var runs []*run
 	for _, path := range floods {
 		runs = append(runs, start(t, path))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // Each of these tests is a script of testdata/scripts, which types what a person would, and says at its top what must hold.
@@ -150,6 +151,7 @@ type script struct {
 
 // awaitScript waits for the script's turn on the cores. It skips the test if a program that it needs is absent.
 func awaitScript(t *testing.T, name string, needs ...string) script {
+	tier.Bursts(t)
 	t.Parallel()
 	for _, program := range append(needs, "bash") {
 		if _, err := exec.LookPath(program); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // edit replaces the one match of a regular expression in a file under internal/.
@@ -47,6 +48,7 @@ var (
 var upgradeSeed = flag.String("upgrade-seed", "1", "the seed of the rolling upgrade")
 
 func TestARollingUpgradeMissesNoEligibleDuty(t *testing.T) {
+	tier.Toolchain(t)
 	t.Parallel()
 	r := startUpgrade(t, slices.Concat(changeAFrame, speakVersion11, changeTheStore))
 	report := r.held()
@@ -73,6 +75,7 @@ func TestARollingUpgradeMissesNoEligibleDuty(t *testing.T) {
 
 // This shows that the scenario needs old and new members to understand each other.
 func TestAReleaseThatDoesNotSpeakToTheOneBeforeMissesDuties(t *testing.T) {
+	tier.Toolchain(t)
 	t.Parallel()
 	r := startUpgrade(t, slices.Concat(changeAFrame, changeTheStore))
 	_ = r.cmd.Wait() // the report says more than the exit code

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 var (
@@ -29,6 +30,7 @@ var wholePages = flag.Bool("whole-pages", false, "do the pool's walk-through in 
 func TestOperatorsWalkThrough(t *testing.T) { walkThrough(t, walkThroughOf("operator")) }
 
 func TestPoolsWalkThrough(t *testing.T) {
+	tier.Also(t, "whole-pages", "-whole-pages")
 	if *wholePages {
 		walkThrough(t, walkThroughOf("pool"))
 		return
@@ -110,6 +112,7 @@ func TestThePagesShowOnlyStepsOfAWalkThrough(t *testing.T) {
 
 // walkThrough runs a document's commands in one shell, with nothing changed but the ports.
 func walkThrough(t *testing.T, text string, variables ...string) {
+	tier.Bursts(t)
 	t.Parallel()
 	steps := stepPattern.FindAllStringSubmatch(withFreePorts(t, text), -1)
 	if len(steps) == 0 {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/tekuproxy"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
 
@@ -49,6 +50,8 @@ func (s *shell) awaitStart(operator string) {
 }
 
 func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
+	tier.Race(t)
+	tier.RealTime(t)
 	keystore, err := os.ReadFile(filepath.Join(vectors.Dir(t, "eip2335"), "test0.json"))
 	s := newShellWithSlots(t, time.Second)
 	s.must(err)
@@ -78,6 +81,8 @@ func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 
 // The shell fails any command that prints the secret.
 func TestEveryCommandReachesAHostedNode(t *testing.T) {
+	tier.Race(t)
+	tier.RealTime(t)
 	s := newShellWithSlots(t, time.Second)
 	hosted := s.startTeku(tekuproxy.Options{Liveness: true, Token: secret})
 	s.fails(initOperator("x")+" --beacon "+hosted+" --beacon "+hosted+"#"+secret, "#headers=")

@@ -3,6 +3,8 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // deadNode names an execution node that does not answer.
@@ -28,6 +30,7 @@ func TestNoCommandThatReachesNoExecutionNodeSucceeds(t *testing.T) {
 
 // A draft of `pool exit --all` could lack validators, and `pool apply` takes a signed one with no record.
 func TestADraftFromALogThatMayBeBehindSaysSo(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.runOperators("a", "b", "c", "d")
 	s.formPool("p", "a", "b", "c", "d")

@@ -4,9 +4,12 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAnotherHistoryFileLeavesTheBooksWhereTheReportLooks(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.runOperators("a", "b", "c", "d")
 	s.formPool("p", "a", "b", "c", "d")

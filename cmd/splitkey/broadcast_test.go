@@ -9,10 +9,12 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 )
 
 func TestBroadcastListsEachValidatorOnce(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	node := s.proxy(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Method != http.MethodPost || !strings.HasSuffix(r.URL.Path, "/voluntary_exits") {
@@ -32,6 +34,7 @@ func TestBroadcastListsEachValidatorOnce(t *testing.T) {
 }
 
 func TestAnExitThatAFallbackMayHaveTakenIsNotCalledRefused(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	node := func(isSyncing bool, answer http.HandlerFunc) string {
 		return " --beacon " + s.proxy(func(w http.ResponseWriter, r *http.Request) bool {

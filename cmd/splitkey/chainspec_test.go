@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -35,6 +36,7 @@ func (s *shell) nodeWithGenesis(unixTime string, network duty.Network) string {
 }
 
 func TestAChainSpecIsNotTakenOnOneNodesWord(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	alice := s.newOperator("alice")
 	fingerprint := manifest.Fingerprint(alice.Network, alice.ChainSpec())
@@ -63,6 +65,7 @@ func TestAChainSpecIsNotTakenOnOneNodesWord(t *testing.T) {
 }
 
 func TestANodesClockCannotCarryAnExportIntoTheFuture(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.newOperator("alice")
 	target, err := url.Parse(s.beacon)

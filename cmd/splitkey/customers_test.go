@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAChangeOfCustomersHoldsFromItsEpochOrFails(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.runOperators("a", "b", "c", "d")
 	s.formPool("p", "a", "b", "c", "d")

@@ -16,10 +16,12 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 func TestDoctorNamesEachFaultAndLeavesNothingBehind(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	const doctor = "doctor --quick --dir a --listen 127.0.0.1:0"
 	s.fails(doctor, "--dir must name an operator's folder")
@@ -50,6 +52,7 @@ func TestDoctorNamesEachFaultAndLeavesNothingBehind(t *testing.T) {
 }
 
 func TestDoctorWaitsForABlockAndNamesAProxyThatBuffers(t *testing.T) {
+	tier.RealTime(t)
 	s := newShellWithSlots(t, time.Second)
 	node, err := url.Parse(s.beacon)
 	s.must(err)
@@ -95,6 +98,7 @@ func (s *shell) giveStore(dir string, owner slashing.Owner) {
 }
 
 func TestDoctorFailsWhereverRunCannotStart(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	other := s.newOperator("other")
 	taken, err := net.Listen("tcp", "127.0.0.1:0")

@@ -7,9 +7,12 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAnExitsDraftKeepsItsFlags(t *testing.T) {
+	tier.Slow(t)
+	tier.RealTime(t)
 	s := newScriptShell(t)
 	s.runOperators("a", "b", "c", "d")
 	s.formPool("p", "a", "b", "c", "d")

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/interop"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // proxy returns the URL of a node that passes on to the chain whatever intercept does not answer.
@@ -46,6 +47,7 @@ func (s *shell) importCommand() (string, *tbls.SecretKey) {
 }
 
 func TestASecondImportSaysThatItChangesNoFeeRecipient(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	command, _ := s.importCommand()
 	command += " --no-history --fee-recipient 0x"
@@ -56,6 +58,7 @@ func TestASecondImportSaysThatItChangesNoFeeRecipient(t *testing.T) {
 }
 
 func TestAnImportHeedsEveryHistoryThatItIsGiven(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	command, key := s.importCommand()
 	record, err := manifest.LoadOperatorRecord("a/record.json")
@@ -67,6 +70,7 @@ func TestAnImportHeedsEveryHistoryThatItIsGiven(t *testing.T) {
 }
 
 func TestAnExportKeepsWhatAnotherHasWrittenMeanwhile(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	record := s.newOperator("a")
 	ours, theirs := tbls.PublicKey{1}, tbls.PublicKey{2}
@@ -87,6 +91,7 @@ func TestAnExportKeepsWhatAnotherHasWrittenMeanwhile(t *testing.T) {
 }
 
 func TestASyncingNodeDoesNotDenyAnExitThatTheSpareTook(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	syncing := s.proxy(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.Method == http.MethodPost {
@@ -105,6 +110,7 @@ func TestASyncingNodeDoesNotDenyAnExitThatTheSpareTook(t *testing.T) {
 }
 
 func TestSavedExitsGoThroughANodeThatHasNoSyncStatus(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	node := s.proxy(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path == "/eth/v1/node/syncing" {

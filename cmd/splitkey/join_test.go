@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // job is a command that runs in the background, and prints to a file.
@@ -85,6 +86,7 @@ func (s *shell) freeAddresses(count int) []string {
 }
 
 func TestSetupGoesOnAfterEachMistakeAndInterruption(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	addresses := s.freeAddresses(5)
 	desk := addresses[4]
@@ -145,6 +147,7 @@ func TestSetupGoesOnAfterEachMistakeAndInterruption(t *testing.T) {
 }
 
 func TestASlipInSetupCostsNoOtherAnswer(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	home := t.TempDir()
 	t.Setenv("HOME", home)
@@ -187,6 +190,7 @@ func TestOnlyThePhraseConfirms(t *testing.T) {
 }
 
 func TestJoinTriesThePasswordBeforeItApplies(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
 	s.newOperator("e")
@@ -198,6 +202,7 @@ func TestJoinTriesThePasswordBeforeItApplies(t *testing.T) {
 }
 
 func TestAnInvitationNeverReplacesARecordThatWasHandedIn(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
 	invite := s.start("pool invite --dir p --operators 2 --address "+s.freeAddresses(1)[0], "")
@@ -217,6 +222,7 @@ func TestAnInvitationNeverReplacesARecordThatWasHandedIn(t *testing.T) {
 }
 
 func TestJoinHoldsAPoolToItsInvitation(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
 	pool, err := manifest.LoadPoolDefinition("p/definition.json")
@@ -244,6 +250,7 @@ func TestJoinHoldsAPoolToItsInvitation(t *testing.T) {
 
 // Otherwise whoever has a link could fill the pool's disk, since an operator that comes again uses up no place.
 func TestAnInvitationKeepsOneRecordOfEachOperator(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
 	pool, err := manifest.LoadPoolDefinition("p/definition.json")

@@ -3,9 +3,12 @@ package main
 import (
 	"os"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestARepeatedJoinDropsNoFlagAndFinishesAKilledOne(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
 	join := s.start("pool invite --dir p --operators 2 --address "+s.freeAddresses(1)[0], "").joinCommand() + " --no-run --dir e --name e"

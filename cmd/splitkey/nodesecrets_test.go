@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const nodeSecret = "Qx7hunter2Zk9Lm4Vb8Tr3Wn6Yp1Sd5Fg"
@@ -88,6 +90,7 @@ func (s *shell) page(address string) string {
 }
 
 func TestANodesSecretReachesNoOutputLogFileOrPage(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	chain, err := url.Parse(s.beacon)
 	s.must(err)

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/invitation"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // twoRecords returns an operator's record, and the one that has replaced it.
@@ -25,6 +26,7 @@ func (s *shell) twoRecords() (older, later manifest.OperatorRecord) {
 }
 
 func TestAnInvitationKeepsAnOperatorsLaterRecord(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
 	older, later := s.twoRecords()
@@ -38,6 +40,7 @@ func TestAnInvitationKeepsAnOperatorsLaterRecord(t *testing.T) {
 }
 
 func TestSetupKeepsAFoundersLaterRecord(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	older, later := s.twoRecords()
 	answers := []string{"tidewell", s.beacon, withdrawal, withdrawal, "1", "g.vault", s.freeAddresses(1)[0], "yes"}
@@ -53,6 +56,7 @@ func TestSetupKeepsAFoundersLaterRecord(t *testing.T) {
 }
 
 func TestAnOperatorFromABackupJoinsOnceItHasDoneWhatTheRefusalSays(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.ok(s.initPool("p"), "")
 	s.newOperator("e")

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // runOperators makes operators, each in a folder of its name, and runs them until the test ends.
@@ -86,6 +87,7 @@ func TestInitRefusesWhatWouldBeRegretted(t *testing.T) {
 }
 
 func TestAPoolsMistakesLoseNothing(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.ok(s.initPool("q"), "")
 	s.runOperators("a", "b", "c", "e")
@@ -167,6 +169,7 @@ func (s *shell) guardianKey(name string) string {
 }
 
 func TestAMandateTravelsToTheGuardiansAndBack(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	operators := []string{"a", "b", "c", "d"}
 	s.runOperators(operators...)
@@ -213,6 +216,8 @@ func TestAMandateTravelsToTheGuardiansAndBack(t *testing.T) {
 }
 
 func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
+	tier.Slow(t)
+	tier.RealTime(t)
 	s := newShell(t)
 	s.runOperators("a", "b", "c", "d", "e")
 	s.formPool("p", "a", "b", "c", "d", "e")
@@ -256,6 +261,7 @@ func TestAPoolIsToldWhatItsCommandsLeave(t *testing.T) {
 }
 
 func TestAFolderMayBeNamedLikeAPattern(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	operators := []string{"[x]/a", "[x]/b", "[x]/c", "[x]/d"}
 	const pool = "[x]/p?#%20"

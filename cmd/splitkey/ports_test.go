@@ -8,9 +8,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestTheStatusPortAndThePoolsPortKeepToTheirLimits(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	ports := s.freeAddresses(2)
 	t.Setenv("SPLITKEY_STATUS_LISTEN", ports[0])

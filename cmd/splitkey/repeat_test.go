@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/interop"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // spent sums up all that a repeat must leave alone.
@@ -36,6 +37,8 @@ func (s *shell) twice(line string, wants ...string) (first, second document) {
 }
 
 func TestAPoolsCommandsCanBeRepeated(t *testing.T) {
+	tier.Slow(t)
+	tier.RealTime(t)
 	s := newScriptShell(t)
 	s.runOperators("a", "b", "c", "d", "e")
 	initPool := initPoolOf("p", "a", "b", "c", "d") + guardianOf("p") + " --delay 0s"

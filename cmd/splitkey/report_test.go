@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/chain"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/accounts"
 )
 
 func TestAReportCatchesUpAndWritesPayoutsOnce(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.runOperators("a", "b", "c", "d")
 	s.formPool("p", "a", "b", "c", "d")

@@ -9,9 +9,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestTheGuideNamesTheCommandThatSetupAsksForWithoutTheContracts(t *testing.T) {
+	tier.RealTime(t)
 	guide, err := os.ReadFile("../../docs/getting-started.md")
 	s := newShell(t)
 	s.must(err)

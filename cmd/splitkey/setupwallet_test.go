@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // startSetup has four operators join a new pool. It returns the command less the added flags.
@@ -27,6 +28,7 @@ func (s *shell) startSetup(flags string) (string, *job) {
 }
 
 func TestAnotherWalletPaysForSetup(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	setup, first := s.startSetup(" --transactions mandate.json")
 	first.await("Your wallet pays")

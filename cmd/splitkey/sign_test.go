@@ -11,10 +11,12 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandatefile"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The drafting machine is not trusted. Whatever it writes, the guardian sees the new members or a refusal.
 func TestSignShowsWhoJoinsEachCommittee(t *testing.T) {
+	tier.RealTime(t)
 	const validators = 5
 	s := newShell(t)
 	operators := []string{"a", "b", "c", "d"}

@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"regexp"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // nodeWithoutFinality returns the address of the shell's beacon node, with epoch 990 as the source of every vote.
@@ -30,6 +32,7 @@ func (s *shell) nodeWithoutFinality() string {
 }
 
 func TestWithoutFinalityAnOwnExportIsImportedOnlyIfConfirmed(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	record := s.newOperator("a")
 	t.Setenv("SPLITKEY_BEACON", s.nodeWithoutFinality())

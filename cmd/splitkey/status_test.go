@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 func TestTheStatusFailsWhileNothingIsSignedThoughNoMemberFails(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.newOperator("a")
 	running, err := operator.Lock("a")
@@ -35,6 +37,7 @@ func TestTheStatusFailsWhileNothingIsSignedThoughNoMemberFails(t *testing.T) {
 }
 
 func TestAVouchIsRefusedWhileTheLogEndsAGeneration(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.newOperator("a")
 	running, err := operator.Lock("a")

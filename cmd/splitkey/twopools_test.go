@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/interop"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
@@ -40,6 +41,8 @@ func keystoreIn(pool string) string {
 }
 
 func TestOneKeystoreIsNotImportedIntoTwoPools(t *testing.T) {
+	tier.Slow(t)
+	tier.RealTime(t)
 	s := newShell(t)
 	key := s.twoPools()
 	s.ok("pool import --no-history"+keystoreIn("p"), "Imported 1 validator")
@@ -63,6 +66,7 @@ func TestOneKeystoreIsNotImportedIntoTwoPools(t *testing.T) {
 
 // A key that the earlier release has imported has no claim.
 func TestTheNoteOfAnEarlierImportKeepsAKeyOutOfASecondPool(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	key := s.twoPools()
 	t.Setenv("XDG_CONFIG_HOME", "")
@@ -83,6 +87,8 @@ func TestTheNoteOfAnEarlierImportKeepsAKeyOutOfASecondPool(t *testing.T) {
 }
 
 func TestAStopReleasesAKeyForAnotherPool(t *testing.T) {
+	tier.Slow(t)
+	tier.RealTime(t)
 	s := newShell(t)
 	key := s.twoPools()
 	s.ok("pool import --no-history"+keystoreIn("p"), "Imported 1 validator")

@@ -10,9 +10,12 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/keys/clusterfile"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAPoolsCommandKeepsWhatItDoesNotName(t *testing.T) {
+	tier.Slow(t)
+	tier.RealTime(t)
 	s := newShell(t)
 	s.runOperators("a", "b", "c", "d")
 	s.formPool("p", "a", "b", "c", "d")
@@ -91,6 +94,7 @@ func (s *shell) gate(answer func(*http.Request) (status int, body string)) strin
 }
 
 func TestAKeyInANodesQueryIsSentAndNeverShown(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	hosted := s.gate(func(r *http.Request) (int, string) {
 		if r.URL.Query().Get("key") != secret {
@@ -106,6 +110,7 @@ func TestAKeyInANodesQueryIsSentAndNeverShown(t *testing.T) {
 }
 
 func TestDoctorFindsAProxyThatRefusesLargeBlocks(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.newOperator("a")
 	s.ok("doctor --quick --dir a", "takes requests of 8 MiB")
@@ -145,6 +150,7 @@ func TestARecordKeepsTheAddressesThatItsCommandDoesNotName(t *testing.T) {
 }
 
 func TestANewGuardianKeepsAThresholdThatWasChosen(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.runOperators("a", "b", "c", "d")
 	var keys []string
@@ -160,6 +166,7 @@ func TestANewGuardianKeepsAThresholdThatWasChosen(t *testing.T) {
 }
 
 func TestDoctorCallsNoSizeGoodThatDidNotReachTheNode(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.newOperator("a")
 	for _, status := range []int{http.StatusForbidden, http.StatusBadGateway} {

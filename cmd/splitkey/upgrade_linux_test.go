@@ -24,6 +24,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -65,6 +66,7 @@ func (s *shell) poseAsOldWorker(flags, variables string, port *os.File) {
 }
 
 func TestAnUpgradeIsCheckedByTheNewProgramsRules(t *testing.T) {
+	tier.RealTime(t)
 	s := newShellWithSlots(t, 12*time.Second)
 	s.newOperator("a")
 	t.Setenv(cli.PasswordVariable, "")
@@ -112,6 +114,7 @@ func TestAnUpgradeIsCheckedByTheNewProgramsRules(t *testing.T) {
 }
 
 func TestAnUpgradeGoesByTheWorkersPasswordAndNotTheShells(t *testing.T) {
+	tier.RealTime(t)
 	s := newShellWithSlots(t, 12*time.Second)
 	s.newOperator("a")
 	s.write("another", "the pool's own password")
@@ -140,6 +143,7 @@ func besideOldWorker(t *testing.T, flags string) *shell {
 }
 
 func TestTheNextProgramChecksItselfForAWorker(t *testing.T) {
+	tier.RealTime(t)
 	for flags, want := range map[string]string{"": "<nil>", "--deadline 40s": "slots last only 12s", "--former-flag": "refuses the flags"} {
 		t.Run(flags, func(t *testing.T) {
 			besideOldWorker(t, "--dir a "+flags)
@@ -152,6 +156,7 @@ func TestTheNextProgramChecksItselfForAWorker(t *testing.T) {
 }
 
 func TestAnUpgradeIsRefusedUnderAPausedKeeper(t *testing.T) {
+	tier.RealTime(t)
 	s := besideOldWorker(t, "")
 	s.write("run", "echo $$; read end\n")
 	parent := exec.CommandContext(s.Context(), "sh", "-c", "_SPLITKEY_KEEPER=1 sh run; true")
@@ -166,6 +171,7 @@ func TestAnUpgradeIsRefusedUnderAPausedKeeper(t *testing.T) {
 }
 
 func TestAnUpgradeWithNoProcIsCheckedByTheWorkersFlags(t *testing.T) {
+	tier.RealTime(t)
 	known.Bug(t, "M1840", workerWasAsked)
 	s := besideOldWorker(t, "--deadline 40s")
 	s.must(os.Remove(workersPID))
@@ -173,6 +179,7 @@ func TestAnUpgradeWithNoProcIsCheckedByTheWorkersFlags(t *testing.T) {
 }
 
 func TestAnUpgradeWithNoPasswordFileIsRefusedForADamagedVault(t *testing.T) {
+	tier.RealTime(t)
 	known.Bug(t, "M1840", workerWasAsked)
 	s := besideOldWorker(t, "")
 	s.must(os.Truncate("a/keys.vault", 8192))
@@ -180,6 +187,7 @@ func TestAnUpgradeWithNoPasswordFileIsRefusedForADamagedVault(t *testing.T) {
 }
 
 func TestARestartIsRefusedForAnotherProgramsSocketOnItsOwnPort(t *testing.T) {
+	tier.RealTime(t)
 	s := besideOldWorker(t, "")
 	sound := s.read("a/config.yaml")
 	_, port, _ := strings.Cut(strings.Fields(sound)[1], ":")
@@ -197,6 +205,7 @@ func TestARestartIsRefusedForAnotherProgramsSocketOnItsOwnPort(t *testing.T) {
 }
 
 func TestAnUpgradeIsRefusedOnceASharesDefinitionIsGone(t *testing.T) {
+	tier.RealTime(t)
 	s := besideOldWorker(t, "--password-file password")
 	db := testpool.Must(operator.OpenShareDB("a", testpool.Must(vault.ReadPassword("password", "password"))))
 	s.must(db.Update(func(c *sharedb.Contents) bool {

@@ -9,9 +9,11 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestWhatWaitsIsNotCalledMissing(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	s.runOperators("a", "b", "c", "d")
 	s.formPool("p", "a", "b", "c", "d")
@@ -40,6 +42,7 @@ func TestWhatWaitsIsNotCalledMissing(t *testing.T) {
 }
 
 func TestAnExitThatWasSentAlreadyIsNoFailure(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	node := s.gate(func(r *http.Request) (int, string) {
 		switch isExits := strings.HasSuffix(r.URL.Path, "/voluntary_exits"); {

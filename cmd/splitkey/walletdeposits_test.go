@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The last run cannot be told from that of a snapshot which was put back after it, so it must not call its file new.
 func TestAnotherWalletsFirstDepositsAreExplained(t *testing.T) {
+	tier.RealTime(t)
 	s := newShell(t)
 	_, setup := s.startSetup(" --transactions mandate.json")
 	<-setup.ended
@@ -22,6 +24,7 @@ func TestAnotherWalletsFirstDepositsAreExplained(t *testing.T) {
 }
 
 func TestAnotherWalletsFirstDepositsAreNew(t *testing.T) {
+	tier.RealTime(t)
 	known.Bug(t, "W1542", "the first file is not called new")
 	s := newShell(t)
 	_, setup := s.startSetup(" --transactions mandate.json")

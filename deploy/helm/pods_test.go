@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const secret = "a password and a token"
@@ -186,6 +187,7 @@ func (h *host) runOperator(root string, flags ...string) string {
 }
 
 func TestThePodsMakeRestartChangeAndRestoreAnOperatorAndServeAPool(t *testing.T) {
+	tier.RealTime(t)
 	if _, err := exec.LookPath("busybox"); err != nil {
 		t.Skip("skipped: install busybox to run this test")
 	}

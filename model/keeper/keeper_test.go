@@ -6,6 +6,8 @@ import (
 	"flag"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 var deep = flag.Bool("deep", false, "also run the long searches")
@@ -29,6 +31,7 @@ func search(t *testing.T, name string, bounds rules, want string) {
 }
 
 func TestTheRulesHold(t *testing.T) {
+	tier.Also(t, "deep-keeper", "-deep", "-test.parallel=1")
 	for name, r := range map[string]rules{
 		"two slots":                {epochs: 2, sources: 1, slots: 2, vouches: true, generations: true},
 		"vouches and generations":  {vouches: true, generations: true},
@@ -87,6 +90,7 @@ func TestEachWeakeningSlashesAndEachGoalIsReached(t *testing.T) {
 
 // A committee of seven is too much to search, so it gets random walks with every kind of step at once.
 func TestWalksOfSeven(t *testing.T) {
+	tier.Also(t, "deep-keeper", "-deep", "-test.parallel=1")
 	for _, weakened := range []flaw{"", noDoubt, noPin} {
 		t.Run(cmp.Or(string(weakened), "the rules"), func(t *testing.T) {
 			t.Parallel()

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"os"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 var deep = flag.Bool("deep", false, "also search three rounds, and seven members")
 
 func TestTheRulesHold(t *testing.T) {
+	tier.Also(t, "deep-marks", "-deep")
 	worlds := []world{{f: 1, rounds: 2}, {f: 1, rounds: 2, oneBlock: true, waives: true}}
 	if *deep {
 		worlds = append(worlds, world{f: 1, rounds: 3, oneBlock: true}, world{f: 2, rounds: 1}, world{f: 1, rounds: 2, waives: true})

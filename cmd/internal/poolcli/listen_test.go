@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestOtherMachinesReachTheServiceOnlyWithATokenAndItsJobsOnlyByTLS(t *testing.T) {
@@ -67,6 +69,7 @@ func (l *listenOptions) issue(t *testing.T) *x509.CertPool {
 }
 
 func TestACertificateIsRenewedWithNoRestart(t *testing.T) {
+	tier.RealTime(t)
 	l := listenOptions{address: "127.0.0.1:0", certificateFile: filepath.Join(t.TempDir(), "chain"), keyFile: filepath.Join(t.TempDir(), "key")}
 	if _, _, err := l.listen(openSystemPort); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("with no files: %v", err)

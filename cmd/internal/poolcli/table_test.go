@@ -35,6 +35,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/interop"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -70,6 +71,7 @@ func TestEachCommandHasARowInTheTable(t *testing.T) {
 // Each command is interrupted or killed as its first transaction reaches the node, and repeated at once. It must end in time,
 // pay once, and give the healthy answer unless it names the trouble. After the trouble, a repeat must finish its work.
 func TestEveryCommandMeetsEveryTrouble(t *testing.T) {
+	tier.Slow(t)
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir()) // where an import leaves its notes
 	for _, trouble := range slices.Concat(troubles, withKills(troubles[1:])) {
 		t.Run(trouble.name, func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/allocation"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/uplink"
 )
 
@@ -58,6 +59,7 @@ func TestAStreamThatNobodyReadsHoldsUpNoOther(t *testing.T) {
 }
 
 func TestThreeFloodsFillAnUplinkAndLeaveItsQueueShort(t *testing.T) {
+	tier.Slow(t)
 	for _, c := range []struct {
 		mbit           float64
 		delay, lasting time.Duration
@@ -89,6 +91,7 @@ func TestThreeFloodsFillAnUplinkAndLeaveItsQueueShort(t *testing.T) {
 
 // Each flood first takes the others' queue for part of the path.
 func TestFloodsThatBeginApartDoNotRaiseTheQueueWithoutEnd(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		u := &uplink.Uplink{Mbit: 2, Delay: 30 * time.Millisecond}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tunnel"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // echoes reports whether a line answers a ping within a second.
@@ -20,6 +21,7 @@ func echoes(conn *tls.Conn) bool {
 }
 
 func TestAPoolOfMadeUpKeysGetsFewLinesAndCrowdsOutNoOtherPool(t *testing.T) {
+	tier.Slow(t)
 	const keys, linesEach, most = 22, 50, 1024
 	inWorld(t, 2+keys, func(w *world) {
 		forwarder := w.startForwarders(0)[0]
@@ -121,6 +123,7 @@ func TestAPoolOfMadeUpKeysTakesNoMoreOfTheBudgetThanAnotherPool(t *testing.T) {
 
 // The second pool's room is the emptier while the honest lines come, and then fills with keys that have one line each.
 func TestAPoolThatListsAnothersOperatorsCannotEndTheirLines(t *testing.T) {
+	tier.Slow(t)
 	const honestKeys, madeUp = 10, 1024
 	inWorld(t, 1+honestKeys+madeUp, func(w *world) {
 		forwarder := w.startForwarders(0)[0]

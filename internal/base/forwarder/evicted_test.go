@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The links bound the connections of one key, by hanging up on the oldest. A line that was hung up on must not go on
 // waiting for its key's budget: it keeps its goroutine, its TLS state and its message meanwhile. Anybody who knows a
 // pool's id has such a key, and can call far more often than the budget lets a waiting line go.
 func TestALineThatHasEndedWaitsForNoBudget(t *testing.T) {
+	tier.Slow(t)
 	const calls = 3000
 	inWorld(t, 2, func(w *world) {
 		w.startForwarders(0)

@@ -20,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tunnel"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const testTimeout = 2 * time.Second
@@ -177,6 +178,7 @@ func TestOnlyTheFirstRelaysGetLinesUntilTheyFallSilent(t *testing.T) {
 }
 
 func TestTheSearchForAnAbsentPeerIsSilentAndEndsWhenItComes(t *testing.T) {
+	tier.Race(t)
 	inWorld(t, 4, func(w *world) {
 		w.startForwarders(0)
 		a := w.start(1, true)

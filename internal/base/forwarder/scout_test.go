@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The links and every call dial through the Node's Sockets.
@@ -79,6 +80,7 @@ func TestTheTimeOfACallTellsNothingOfANamesOtherAddress(t *testing.T) {
 }
 
 func TestAnOperatorOnThisMachineIsFoundByName(t *testing.T) {
+	tier.RealTime(t)
 	listener := must(sockets.TCP.Listen("127.0.0.1:0"))
 	defer func() { _ = listener.Close() }()
 	go func() {

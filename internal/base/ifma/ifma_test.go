@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func read(t *testing.T, name string) string {
@@ -27,6 +29,7 @@ func runGo(t *testing.T, environment string, args ...string) string {
 }
 
 func TestTheKernelsAreWhatTheGeneratorPrints(t *testing.T) {
+	tier.Toolchain(t)
 	if runGo(t, "", "run", "generate.go") != read(t, "kernels_amd64.s") {
 		t.Error("run `go generate` here")
 	}
@@ -57,6 +60,7 @@ func TestNoKernelBranchesOrIndexesOnAValue(t *testing.T) {
 }
 
 func TestTheChoiceOfAnEntryOnlyShiftsAndMasks(t *testing.T) {
+	tier.Toolchain(t)
 	// A new -D forces a compile. The build cache may hold the package without its listing.
 	_, listing, _ := strings.Cut(runGo(t, "GOARCH=amd64", "build", "-gcflags=-S -D="+t.TempDir(), "."), "ifma.choose STEXT")
 	listing, _, _ = strings.Cut(listing, " STEXT")
@@ -74,6 +78,7 @@ func TestTheChoiceOfAnEntryOnlyShiftsAndMasks(t *testing.T) {
 
 // The formulas run as a program of their own, on stand-ins for the kernels.
 func TestNoValueCanOverflow(t *testing.T) {
+	tier.Toolchain(t)
 	follow := func(old, planted string) string {
 		changes := strings.NewReplacer("package ifma", "package main", "&factors[0]", "factors", old, planted)
 		dir, args := t.TempDir(), []string{"run"}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 var someTerms = Terms{Pool: "tidewell", Seats: 8}
@@ -37,6 +39,7 @@ func apply(ctx context.Context, link Link) <-chan string {
 }
 
 func TestAnAnswerIsDeliveredThoughTheDeskClosesAtOnce(t *testing.T) {
+	tier.RealTime(t)
 	for want, answer := range map[string]func(*Applicant){
 		"definition": func(a *Applicant) { a.Accept([]byte("definition")) },
 		"no room":    func(a *Applicant) { a.Refuse(errors.New("no room")) },
@@ -62,6 +65,7 @@ func TestAnAnswerIsDeliveredThoughTheDeskClosesAtOnce(t *testing.T) {
 }
 
 func TestOnlyTheWholeLinkOpensOnlyItsDesk(t *testing.T) {
+	tier.RealTime(t)
 	desk := openDesk(t)
 	defer desk.Close()
 	otherSecret := desk.Link()
@@ -81,6 +85,7 @@ func TestOnlyTheWholeLinkOpensOnlyItsDesk(t *testing.T) {
 }
 
 func TestTheDeskNoticesAnApplicantThatGivesUp(t *testing.T) {
+	tier.RealTime(t)
 	desk := openDesk(t)
 	defer desk.Close()
 	ctx, giveUp := context.WithCancel(t.Context())

@@ -5,9 +5,12 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestIdleConnectionsKeepNoInvitedOperatorOut(t *testing.T) {
+	tier.RealTime(t)
 	desk := openDesk(t)
 	defer desk.Close()
 	waiting := apply(t.Context(), desk.Link())

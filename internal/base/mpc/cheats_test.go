@@ -11,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const allRounds = xmss.Top * rounds
@@ -51,6 +52,7 @@ func cheat(runs [4]*Run, leaf uint32, liar role, nth int, forged *report) (sum r
 // The liar is told more than it could find out: what the checks under its own keys will add up to, and what the others
 // added up to for the same lie in another batch.
 func TestALiarThatCoversItsTracksIsCaught(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	runs := honestly(t, nil, newRun)
 	for _, liar := range []role{first, second, supplier} {
@@ -115,6 +117,7 @@ func spyOn(runs [4]*Run, spy role, lies bool, pads tape) (view [roles][][]byte) 
 // For other starts of the chains, there are pads that give the spy just the same view. Each of its messages takes a part of
 // the stream that no other does, so its view says nothing of the chains while that stream looks random. That holds if it lies, too.
 func TestAViewFitsAnyChains(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	runs := honestly(t, nil, newRun)
 	sendersTo := [roles][]role{checker: {second}, first: {second}, second: {first, supplier}} // in the order of their pads

@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // tamper may change the nth message from one seat to another.
@@ -172,6 +173,7 @@ func eachLie[T any](t *testing.T, member func(Group) (T, error), judge func(map[
 }
 
 func TestEachLieInABatchIsCaught(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	runs := honestly(t, nil, newRun)
 	want := expected(runs, 7, 1)

@@ -10,9 +10,12 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestOnlyListedPeersOfOurNetworkAreAdmitted(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		spoil                 func(*Config)
@@ -78,6 +81,7 @@ func expectHangUp(t *testing.T, conn net.Conn) {
 }
 
 func TestOtherVersionIsRefusedByName(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
 	conn := must(net.Dial("tcp", n.address()))
@@ -88,6 +92,7 @@ func TestOtherVersionIsRefusedByName(t *testing.T) {
 }
 
 func TestAlteredHelloIsRefused(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
 	conn := tls.Client(prove(t, n, peerTwo(1), 2), must(newTLSConfig(key(2))))
@@ -96,6 +101,7 @@ func TestAlteredHelloIsRefused(t *testing.T) {
 }
 
 func TestStolenCertificateIsRefused(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
 	thief := must(newTLSConfig(key(2)))
@@ -108,6 +114,7 @@ func TestStolenCertificateIsRefused(t *testing.T) {
 }
 
 func TestHandshakesOfOnePeerAreLimited(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n := newNode(t, 3)
 	n.cfg.Timeout = time.Hour
@@ -124,6 +131,7 @@ func TestHandshakesOfOnePeerAreLimited(t *testing.T) {
 }
 
 func TestIdleCallersAreBoundedAndKeepNobodyOut(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
 	first := connectFrom(t, localhost, n.address())
@@ -135,6 +143,7 @@ func TestIdleCallersAreBoundedAndKeepNobodyOut(t *testing.T) {
 }
 
 func TestEndlessHandshakeIsCutOff(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	conn := prove(t, newNode(t, 1).run(listed(2, nowhere)), peerTwo(0), 2)
 	// One 16,000-byte record, with the start of a 60,000-byte ClientHello.
@@ -143,6 +152,7 @@ func TestEndlessHandshakeIsCutOff(t *testing.T) {
 }
 
 func TestMutePeersDoNotUseUpTheDials(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, mute := newNode(t, 1), newNode(t, 0)
 	a.cfg.Timeout = time.Hour // no dial to the mute ones ends
@@ -173,6 +183,7 @@ func TestOnlyANeighbouringVersionIsTaken(t *testing.T) {
 }
 
 func TestAPeerOfTheNextVersionLinksAndIsKnownForIt(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
 	if version := n.VersionOf(2); version != 0 {
@@ -186,6 +197,7 @@ func TestAPeerOfTheNextVersionLinksAndIsKnownForIt(t *testing.T) {
 }
 
 func TestAVersionCannotBeLoweredOnItsWay(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n := newNode(t, 1).run(listed(2, nowhere))
 	conn := tls.Client(prove(t, n, peerTwo(1), 2), must(newTLSConfig(key(2))))

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // busyDoor takes connections at once, as the kernel does, and says nothing on each for a while.
@@ -32,6 +34,7 @@ func (c busyConn) Write(b []byte) (int, error) {
 }
 
 func TestAPeerThatIsAlwaysSlowToSayHelloGetsALink(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	caller := newNode(t, 1)
 	busy := newNode(t, 2)

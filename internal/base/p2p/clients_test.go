@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // parrot serves two clients.
@@ -62,6 +63,7 @@ func TestCallSaysWhyItFailed(t *testing.T) {
 }
 
 func TestClientWithAStolenCertificateIsRefused(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n := hostOfSeven(t)
 	thief := must(newTLSConfig(key(7)))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // withDatagrams links two nodes in virtual time, on a network that carries UDP. a has dialled b.
@@ -34,6 +35,7 @@ func withDatagrams(t *testing.T, budget Budget, test func(t *testing.T, wires *m
 func dropAll(_, _ netip.AddrPort) bool { return true }
 
 func TestShortFramesCrossRealUDP(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a := newNode(t, 1)
 	b := newNode(t, 2)
@@ -53,6 +55,7 @@ func TestShortFramesCrossRealUDP(t *testing.T) {
 }
 
 func TestAnotherProgramOnTheUDPPortLeavesUsTheStream(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a := newNode(t, 1)
 	b := newNode(t, 2)

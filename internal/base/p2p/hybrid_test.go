@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // exchanges says which key exchange a side of each version may use with us.
@@ -51,6 +52,7 @@ func callAs(n *node, conn net.Conn, own hello, config *tls.Config) error {
 }
 
 func TestOnlyTheLastReleaseLinksWithoutMLKEM(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	for _, c := range exchanges {
 		own, config := twoWith(c.version, c.exchange)
@@ -91,6 +93,7 @@ func (l loweringAnswers) Read(b []byte) (int, error) {
 }
 
 func TestNobodyOnThePathTakesMLKEMAway(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	own, willing := twoWith(Version, tls.X25519MLKEM768, tls.X25519)
 	n := newNode(t, 1).run(listed(2, nowhere))

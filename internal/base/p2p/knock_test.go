@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // overheard is a connection whose first bytes somebody else keeps.
@@ -27,6 +28,7 @@ func (o *overheard) Read([]byte) (int, error)    { return 0, io.EOF }
 
 // The knocks are repeated from many addresses, all within one round trip of the real caller.
 func TestRepeatedKnocksEvictNoRealCaller(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	for name, local := range map[string]net.Addr{
 		"a forwarder has seen them":         tunnel.Addr{Key: tunnel.Key{1}},
@@ -69,6 +71,7 @@ type cameFrom struct {
 func (c cameFrom) RemoteAddr() net.Addr { return c.remote }
 
 func TestWhichKnocksAreDoubted(t *testing.T) {
+	tier.RealTime(t)
 	h, drawn, now := peerTwo(1), make([]byte, stampSize), time.Now()
 	direct, own, other := &net.TCPAddr{}, tunnel.Addr{Key: h.key}, tunnel.Addr{Key: tunnel.Key{1}}
 	for name, c := range map[string]struct {
@@ -113,6 +116,7 @@ func callUnstamped(t *testing.T, repeats int) error {
 }
 
 func TestACallerWithNoGoodStampLinks(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	if err := callUnstamped(t, 0); err != nil {
 		t.Error(err)
@@ -120,6 +124,7 @@ func TestACallerWithNoGoodStampLinks(t *testing.T) {
 }
 
 func TestRepeatedKnocksEvictNoCallerWithoutAGoodStamp(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	if err := callUnstamped(t, maxClients+1); err != nil {
 		t.Errorf("the real caller fails: %v", err)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // joinByProxy has a dial b through a proxy.
@@ -16,6 +18,7 @@ func joinByProxy(t *testing.T, a, b *node) *proxy {
 }
 
 func TestHalfOpenLinkIsReplaced(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	for name, ids := range map[string][2]ID{"by one side": {1, 2}, "by the other side": {2, 1}} {
 		t.Run(name, func(t *testing.T) {
@@ -34,6 +37,7 @@ func TestHalfOpenLinkIsReplaced(t *testing.T) {
 }
 
 func TestCalmConversationNeedsNoPing(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
 	a.cfg.Timeout, b.cfg.Timeout = time.Second, time.Second
@@ -49,6 +53,7 @@ func TestCalmConversationNeedsNoPing(t *testing.T) {
 }
 
 func TestBackPressureDoesNotCostTheLink(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
 	entered, release := make(chan bool, 2), make(chan bool)
@@ -67,6 +72,7 @@ func TestBackPressureDoesNotCostTheLink(t *testing.T) {
 }
 
 func TestLateAlarmBlamesNobody(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
 	a.cfg.Timeout = time.Minute
@@ -88,6 +94,7 @@ func TestLateAlarmBlamesNobody(t *testing.T) {
 }
 
 func TestRestartAfterPowerCutIsUsableAtOnceAndNoTwin(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	old, b := newNode(t, 1), newNode(t, 2)
 	joinByProxy(t, old, b).swallow()
@@ -103,6 +110,7 @@ func TestRestartAfterPowerCutIsUsableAtOnceAndNoTwin(t *testing.T) {
 }
 
 func TestTwinsAreReportedServedAndCleared(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	first, b := newNode(t, 1), newNode(t, 2)
 	b.cfg.Timeout = time.Minute
@@ -132,6 +140,7 @@ func TestTwinsAreReportedServedAndCleared(t *testing.T) {
 }
 
 func TestAtMostTwoIncarnationsAreKept(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	b := newNode(t, 2).run(listed(1, nowhere))
 	for i := range int64(5) {

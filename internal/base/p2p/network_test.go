@@ -10,9 +10,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestFramesArriveWholeAndInOrder(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
 	a.cfg.Timeout = time.Minute // nothing grows old on a busy machine
@@ -35,6 +38,7 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 }
 
 func TestOversizeFrameIsSkipped(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
 	a.cfg.Timeout = time.Minute
@@ -48,6 +52,7 @@ func TestOversizeFrameIsSkipped(t *testing.T) {
 }
 
 func TestCrossedDialsLeaveOneLinkAndLoseNothing(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	const count, frames = 8, 300
 	var nodes []*node
@@ -86,6 +91,7 @@ func TestCrossedDialsLeaveOneLinkAndLoseNothing(t *testing.T) {
 }
 
 func TestReplacingALiveLinkLosesNothing(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	for _, ids := range [][2]ID{{1, 2}, {2, 1}} {
 		a, b := newNode(t, ids[0]), newNode(t, ids[1])
@@ -114,6 +120,7 @@ func TestReplacingALiveLinkLosesNothing(t *testing.T) {
 }
 
 func TestFramesWaitBrieflyForALink(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
 	a.cfg.Timeout = 2 * time.Second
@@ -129,6 +136,7 @@ func TestFramesWaitBrieflyForALink(t *testing.T) {
 }
 
 func TestStuckPeerHoldsUpNobodyAndItsQueueIsBounded(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, stuck, healthy := newNode(t, 1), newNode(t, 2), newNode(t, 3)
 	a.cfg.Timeout = time.Minute
@@ -150,6 +158,7 @@ func TestStuckPeerHoldsUpNobodyAndItsQueueIsBounded(t *testing.T) {
 }
 
 func TestBurstOverBudgetIsSlowedAndArrivesWhole(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	for name, budget := range map[string]Budget{
 		"frames": {FramesPerSecond: 100, FrameBurst: 10},
@@ -202,6 +211,7 @@ func TestOnlyAnUnbrokenFloodExhaustsABudget(t *testing.T) {
 }
 
 func TestFloodLeavesNoBacklog(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b := newNode(t, 1), newNode(t, 2)
 	limited := listed(1, nowhere)

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/memnet"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func isPartial(frame []byte) bool { return bytes.HasPrefix(frame, []byte("partial")) }
 
 func TestAFrameThatFallsDueWhileItWaitsForALinkIsDropped(t *testing.T) {
+	tier.RealTime(t)
 	var due atomic.Bool
 	a, b := newNode(t, 1), newNode(t, 2)
 	a.cfg.Timeout = 1000 * testTimeout // so that no frame is dropped for its age

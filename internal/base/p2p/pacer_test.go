@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAmongThousandsOfPeersThoseNeededSoonestAreLinkedFirst(t *testing.T) {
@@ -81,6 +83,7 @@ func TestAPeerThatAcknowledgesNoDatagramIsFoundSilent(t *testing.T) {
 }
 
 func TestAPacerThatSparesTheProcessorDialsOnlyWhomDutiesNeedSoon(t *testing.T) {
+	tier.RealTime(t)
 	n := &network{pacer: pacer{timeout: realTimeout, running: true}}
 	var dialled []ID
 	for id := range ID(100) {

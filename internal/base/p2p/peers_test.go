@@ -4,9 +4,12 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestPeersComeAndGoAndOtherLinksStay(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b, c := newNode(t, 1), newNode(t, 2), newNode(t, 3).run(listed(1, nowhere))
 	a.cfg.Timeout, b.cfg.Timeout = time.Second, time.Second
@@ -36,6 +39,7 @@ func TestPeersComeAndGoAndOtherLinksStay(t *testing.T) {
 }
 
 func TestPassivePeerIsDialledOnlyForAFrame(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b, c := newNode(t, 1), newNode(t, 2), newNode(t, 3)
 	passive := func(n *node) Peer {
@@ -58,6 +62,7 @@ func TestPassivePeerIsDialledOnlyForAFrame(t *testing.T) {
 
 // Operators of two pools can have the same id. We then give one of them another, which that one never learns.
 func TestTwoPeersThatClaimOneIDAreBothLinked(t *testing.T) {
+	tier.RealTime(t)
 	const alias = 1000
 	we, first, second := newNode(t, 1), newNode(t, 2), newNode(t, 3)
 	second.cfg.Self = 2

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // junkRSA is the costliest key that TLS takes, with signatures that are noise.
@@ -86,6 +87,7 @@ func TestStrangerGetsOnlyAHello(t *testing.T) {
 }
 
 func TestRecordedHandshakeCannotBeRepeated(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n, other := newNode(t, 1).run(listed(2, nowhere)), newNode(t, 3).run(listed(2, nowhere))
 	conn, recorded := connectFrom(t, localhost, n.address()), new(bytes.Buffer)
@@ -107,6 +109,7 @@ func TestRecordedHandshakeCannotBeRepeated(t *testing.T) {
 }
 
 func TestIdleCallersFromManyAddressesEvictNobodyWhoHasKnocked(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	n := hostOfSeven(t)
 	must(0, n.SetPeers([]Peer{listed(2, nowhere)}))
@@ -122,6 +125,7 @@ func TestIdleCallersFromManyAddressesEvictNobodyWhoHasKnocked(t *testing.T) {
 }
 
 func TestStrangerAtAPeersAddressDoesNotHoldItsTurn(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, b, squatter := newNode(t, 1), newNode(t, 2).run(), newNode(t, 9)
 	a.run(listed(2, squatter.address()))
@@ -136,6 +140,7 @@ func TestStrangerAtAPeersAddressDoesNotHoldItsTurn(t *testing.T) {
 
 // Somebody on the way can pass the proofs on, and then run TLS with a certificate of their own.
 func TestNoOtherKeyIsUsedToVerify(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	const refusal = "certificate has another key" // a failed signature check would say "invalid signature"
 	for holder, h := range map[ID]hello{2: peerTwo(1), 7: clientHello([32]byte{}, key(7))} {
@@ -160,6 +165,7 @@ func TestNoOtherKeyIsUsedToVerify(t *testing.T) {
 }
 
 func TestOneStrangerCannotShutOutANewClient(t *testing.T) {
+	tier.RealTime(t)
 	n := hostOfSeven(t)
 	stranger := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 9)}}
 	go func() {

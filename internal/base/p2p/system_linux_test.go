@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // TestMain lets the test binary play an operator in a process of its own.
@@ -80,6 +81,7 @@ func startEcho(t testing.TB, count int, timeout time.Duration, onFrame func(ID, 
 }
 
 func TestPausedPeerKeepsItsLinks(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	const timeout = 500 * time.Millisecond
 	process, nodes := startEcho(t, 10, timeout, nil)
@@ -149,6 +151,7 @@ func partition(a, b *node) (heal func()) {
 }
 
 func TestPartitionIsNoticedAndMendedForBothSides(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	needPartitions(t)
 	a, b := newNode(t, 1), newNode(t, 2)

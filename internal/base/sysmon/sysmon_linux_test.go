@@ -7,10 +7,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The monitor is the one thread that wakes again and again while a goroutine only computes.
 func TestTheSecondThreadIsTheMonitor(t *testing.T) {
+	tier.RealTime(t)
 	monitor, found := monitorThread()
 	if !found {
 		t.Fatal("found no second thread")
@@ -35,6 +38,7 @@ func TestTheSecondThreadIsTheMonitor(t *testing.T) {
 }
 
 func TestOnlyTheMonitorGetsTheSlack(t *testing.T) {
+	tier.RealTime(t)
 	monitor, _ := monitorThread()
 	isSlow := func(thread string) bool {
 		slack, err := os.ReadFile("/proc/" + thread + "/timerslack_ns")

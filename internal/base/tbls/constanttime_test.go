@@ -7,10 +7,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The check builds comb.c with the flags that cgo gets, so it sees the branches that the compiler adds too.
 func TestTheTableTakesConstantTime(t *testing.T) {
+	tier.Slow(t)
+	tier.Toolchain(t)
 	if _, err := exec.LookPath("valgrind"); err != nil {
 		t.Skip("skipped: this needs valgrind")
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	blst "github.com/supranational/blst/bindings/go"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // committee is a key dealt to 3f+1 members, who have all signed.
@@ -153,6 +155,7 @@ func TestReconcileNeedsEachPositionOnce(t *testing.T) {
 }
 
 func TestReconcileRefusesUpToFFalsePartials(t *testing.T) {
+	tier.Slow(t)
 	strays := []*blst.P2{blst.P2Generator(), pointOfOrder(t, 13), pointOfOrder(t, 23), pointOfOrder(t, 2713)}
 	eachCommittee(t, func(c committee) {
 		for size := 1; size <= c.f; size++ {

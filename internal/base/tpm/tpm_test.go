@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/lab/softtpm"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestACellOpensOnlyInItsTPMAndWithItsSecret(t *testing.T) {
@@ -48,6 +49,7 @@ func TestACellOpensOnlyInItsTPMAndWithItsSecret(t *testing.T) {
 }
 
 func TestATPMThatHangsIsGivenUpOn(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	socket := filepath.Join(t.TempDir(), "s")
 	listener, err := net.Listen("unix", socket)

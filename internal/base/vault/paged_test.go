@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/samples"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const pagedName = "paged"
@@ -102,6 +103,7 @@ func diskWithPaged(file []byte) *memdisk.Disk {
 }
 
 func TestAPagedVaultSurvivesAnyFailureAndAnyPowerCut(t *testing.T) {
+	tier.Slow(t)
 	random := rand.New(rand.NewPCG(1, 0))
 	for failing, reached := 0, true; reached; failing++ {
 		fs := memdisk.New()

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func mustOpenTimer(t *testing.T) *os.File {
@@ -37,6 +39,7 @@ func TestTheKernelCancelsTheTimerWhenTheClockIsSet(t *testing.T) {
 }
 
 func TestAWatchEndsWithItsContext(t *testing.T) {
+	tier.RealTime(t)
 	mustOpenTimer(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -47,6 +50,7 @@ func TestAWatchEndsWithItsContext(t *testing.T) {
 
 // This moves the clock of the whole machine, so it is for a virtual machine of its own.
 func TestEachStepOfTheRealClockIsReported(t *testing.T) {
+	tier.RealTime(t)
 	if os.Getenv("SPLITKEY_MAY_SET_CLOCK") == "" {
 		t.Skip("set SPLITKEY_MAY_SET_CLOCK=1 to let this test move the machine's clock")
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const mostStrangers = 4
@@ -57,6 +59,7 @@ func (c caller) ask(path, header, body string) int {
 }
 
 func TestAPortRefusesLargeHeadersAndBodies(t *testing.T) {
+	tier.RealTime(t)
 	call := serve(t)
 	for _, c := range []struct{ header, body, want int }{
 		{500, 10, http.StatusOK},
@@ -70,6 +73,7 @@ func TestAPortRefusesLargeHeadersAndBodies(t *testing.T) {
 }
 
 func TestAStrangerTakesOnlyTheOldestStrangersPlace(t *testing.T) {
+	tier.RealTime(t)
 	call := serve(t)
 	owner := call()
 	owner.ask("/secret", "", "")
@@ -91,6 +95,7 @@ func TestAStrangerTakesOnlyTheOldestStrangersPlace(t *testing.T) {
 }
 
 func TestCallersWithTheSecretAreBoundedToo(t *testing.T) {
+	tier.RealTime(t)
 	call := serve(t)
 	for i := range 2*mostStrangers + 1 {
 		if isServed := call().ask("/secret", "", "") != 0; isServed != (i < 2*mostStrangers) {

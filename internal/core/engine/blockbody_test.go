@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const (
@@ -261,6 +262,7 @@ func TestALargeBlockWaitsForASlowBodyUntilTheLastCallAndNoLonger(t *testing.T) {
 
 // The leader dies at each moment from its proposal to its submission.
 func TestOnFastLinksNoCrashOfTheLeaderLosesALargeBlock(t *testing.T) {
+	tier.Slow(t)
 	for dies := step; dies < 300*time.Millisecond; dies += 4 * step {
 		p := newProposal(t, 4, largeBlock/2)
 		p.setLag(step)

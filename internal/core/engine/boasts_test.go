@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // boast is a proposal in which all honest nodes have the same offer. The liars tell some members of a far better bid.
@@ -76,6 +77,7 @@ func (b boast) play(t *testing.T) time.Duration {
 }
 
 func TestALoneBidThatOnlySomeAreToldOfLosesNoBlock(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	const ms = time.Millisecond
 	bid, payload := duty.Offer{Gwei: 40_000_000}, duty.Offer{Gwei: 40_000_000, SelfBuilt: true}

@@ -10,10 +10,12 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The honest nodes have three heads in an epoch's first slot. Two liars echo each member's first vote, and fall silent.
 func TestTwoLiarsOfSevenThatEchoEachFirstVoteCostNoVote(t *testing.T) {
+	tier.Slow(t)
 	const s = firstSlot + slotsPerEpoch
 	for _, behind := range [][]duty.Slot{{0, 0, 1, 1, 2}, {0, 0, 1, 2, 2}} {
 		for turn := range qbft.Round(7) {

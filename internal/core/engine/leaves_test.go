@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/driver"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
@@ -121,6 +122,7 @@ func TestAnAttestationTakesNoMoreStepsUnderIzar(t *testing.T) {
 }
 
 func TestALiarInAnySeatStopsNoLeafSignature(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	lies := map[string]func(wire.Frame) wire.Frame{
 		"silence": func(wire.Frame) wire.Frame { return nil },

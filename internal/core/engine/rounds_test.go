@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func (m *member) seeHead(head byte) {
@@ -72,6 +73,7 @@ func TestSplitHeadsLandWithoutATimeout(t *testing.T) {
 }
 
 func TestSplitHeadsLandWithFDeadAndTheLatestBlock(t *testing.T) {
+	tier.Slow(t)
 	for _, size := range []int{4, 7, 10, 13} {
 		for _, heads := range []int{2, size} {
 			t.Run(fmt.Sprint(heads, " heads of ", size), func(t *testing.T) {

@@ -8,10 +8,12 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // Each node has other votes, and takes all the time that a check gets. One member is dead, and leads in each place once.
 func TestSlowChecksCostNoSum(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, lag := range []time.Duration{step, 100 * time.Millisecond, 140 * time.Millisecond, 200 * time.Millisecond} {
 		t.Run(fmt.Sprint(lag), func(t *testing.T) {

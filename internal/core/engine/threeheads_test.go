@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // In an epoch's first slot, two honest nodes have the block and one lacks it. One of the two answers late, and so its
@@ -52,6 +53,7 @@ func followASkippedLeader(t *testing.T, late time.Duration) *network {
 // In an epoch's first slot, f members are dead, and the others' nodes are up to two blocks short of the slot's.
 // Each member leads the second round once.
 func TestThreeHeadsBesideDeadMembersAreSettledOnFarLinks(t *testing.T) {
+	tier.Slow(t)
 	const s = firstSlot + slotsPerEpoch
 	for _, behind := range [][]duty.Slot{{0, 1, 2}, {0, 0, 1, 1, 2}, {0, 0, 1, 2, 2}} {
 		size := len(behind) + len(behind)/2

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // lastCall is when a go-ahead begins to count, on near links.
@@ -67,6 +68,7 @@ func (p *proposal) stallAsLeaders(liars []cluster.OperatorID, delay time.Duratio
 
 // The first f leaders use up all the time that they are given. The next one's block must land, whatever its size.
 func TestFStallingLeadersLeaveTheNextOneItsTime(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, c := range []struct {
 		members, size int

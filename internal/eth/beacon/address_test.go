@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const secret = "s3cr3t/t0k3n="
@@ -40,6 +42,7 @@ func echoingNode(t *testing.T, status int) (url string, first <-chan *http.Reque
 }
 
 func TestHeadersGoToTheirOwnNodeOnly(t *testing.T) {
+	tier.RealTime(t)
 	hosted, atHosted := echoingNode(t, http.StatusUnauthorized)
 	other, atOther := echoingNode(t, http.StatusUnauthorized)
 	file := headerFile(t, "# from the provider\r\nAuthorization: Bearer "+secret+"\r\n\nhost: localhost\nAccept: text/html\n", 0o600)
@@ -54,6 +57,7 @@ func TestHeadersGoToTheirOwnNodeOnly(t *testing.T) {
 }
 
 func TestHeadersDoNotFollowARedirect(t *testing.T) {
+	tier.RealTime(t)
 	other, atOther := echoingNode(t, http.StatusOK)
 	hosted := httptest.NewServer(http.RedirectHandler(other, http.StatusTemporaryRedirect))
 	defer hosted.Close()
@@ -64,6 +68,7 @@ func TestHeadersDoNotFollowARedirect(t *testing.T) {
 }
 
 func TestEchoedSecretsAreMasked(t *testing.T) {
+	tier.RealTime(t)
 	node, _ := echoingNode(t, http.StatusBadRequest)
 	for _, address := range []string{
 		node + "#headers=" + headerFile(t, "Authorization: Bearer "+secret, 0o600),
@@ -109,6 +114,7 @@ func TestRefusalsAtTheDoorSayWhatToDo(t *testing.T) {
 
 // With HTTP/2, every retry would share the connection that has fallen silent.
 func TestSilentConnectionToAHostedNodeIsNotUsedAgain(t *testing.T) {
+	tier.RealTime(t)
 	ctx, giveUp := context.WithCancel(t.Context())
 	callers := make(chan string, 2)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

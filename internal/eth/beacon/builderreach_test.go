@@ -4,9 +4,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestANodesRefusalShowsNoKeyOfABuilder(t *testing.T) {
+	tier.RealTime(t)
 	const builder = "https://builder.example/?key=hunter2"
 	c := replay(t)
 	n := c.nodes()[0]

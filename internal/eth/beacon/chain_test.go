@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestNoGenesis(t *testing.T) {
+	tier.RealTime(t)
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
 	if _, err := ok(New(server.URL)).Chain(t.Context()); !errors.Is(err, ErrNoGenesis) {

@@ -10,9 +10,11 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAFallbackGivesTheChainIDWhileTheFirstNodeHangs(t *testing.T) {
+	tier.RealTime(t)
 	hung := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
 	defer hung.Close()
 	routes := http.NewServeMux()

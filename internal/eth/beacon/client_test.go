@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAnAddressesQueryJoinsTheRequests(t *testing.T) {
@@ -31,6 +32,7 @@ func TestBadAddress(t *testing.T) {
 }
 
 func TestBadAttestationData(t *testing.T) {
+	tier.RealTime(t)
 	data := func(slot, index int) string {
 		return fmt.Sprintf(`{"data":{"slot":"%d","index":"%d","beacon_block_root":"%v"}}`, slot, index, duty.Root{1})
 	}

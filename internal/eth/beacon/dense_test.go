@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // answerAllowance is what parsing any answer may allocate, whatever its length.
@@ -55,6 +56,7 @@ func TestABlockOfAnyForkIsMeasuredBeforeItIsDecoded(t *testing.T) {
 
 // Each takes seven times its size while it is decoded, and all our nodes may send one at once.
 func TestHugeAnswersAreDecodedOneAtATime(t *testing.T) {
+	tier.RealTime(t)
 	var decoding atomic.Int32
 	honestDone := make(chan struct{})
 	slow := parser(func(queryAnswer) (duty.Value, error) {

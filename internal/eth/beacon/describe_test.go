@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAHostIsNamedWithoutItsSecrets(t *testing.T) {
@@ -30,6 +32,7 @@ func TestAHostIsNamedWithoutItsSecrets(t *testing.T) {
 }
 
 func TestANodeIsAskedForItsClientOnceAndOnlyAKnownNameIsPassedOn(t *testing.T) {
+	tier.RealTime(t)
 	for version, want := range map[string]string{
 		"Lighthouse/v7.1.0-cfb1f73/x86_64-linux": "lighthouse",
 		"Prysm/v7.1.6 (linux amd64)":             "prysm",

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // prysmsHeader is Prysm's answer with the header of a slot, as the answer to a request for the block with an id.
@@ -18,6 +19,7 @@ func rootOfPrysmsBlock(t *testing.T, slot string) string {
 }
 
 func TestHistoryFollowsPrysmsHeadersBack(t *testing.T) {
+	tier.RealTime(t)
 	root98, root99 := rootOfPrysmsBlock(t, "98"), rootOfPrysmsBlock(t, "99")
 	client := replay(t, prysmsHeader(t, "100", headID), prysmsHeader(t, "99", root99), prysmsHeader(t, "98", root98))
 	blocks, err := client.History().Since(t.Context(), 98)
@@ -27,6 +29,7 @@ func TestHistoryFollowsPrysmsHeadersBack(t *testing.T) {
 }
 
 func TestHistoryRefusesAChainThatCannotBe(t *testing.T) {
+	tier.RealTime(t)
 	root99 := rootOfPrysmsBlock(t, "99")
 	withSlot := func(e exchange, from, to string) exchange {
 		e.Resp = bytes.Replace(e.Resp, []byte(`"slot":"`+from), []byte(`"slot":"`+to), 1)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // oneWrite is a body so short that it takes one write, and too long for the window of narrowListener.
@@ -120,6 +121,7 @@ func TestWhatOurKernelHoldsIsDiscardedExactlyAtTheDeadline(t *testing.T) {
 
 // No timer of ours runs, as if the process had been stopped after its write.
 func TestTheKernelGivesALateRequestUpByItself(t *testing.T) {
+	tier.RealTime(t)
 	listener := narrowListener(t)
 	ours := &checkedConn{Conn: ok(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))}
 	nodes := ok(listener.Accept())
@@ -134,6 +136,7 @@ func TestTheKernelGivesALateRequestUpByItself(t *testing.T) {
 }
 
 func TestTheAnswerToARequestThatArrivedInTimeIsAwaited(t *testing.T) {
+	tier.RealTime(t)
 	var late atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)

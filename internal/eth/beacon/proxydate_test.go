@@ -6,10 +6,13 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The headers are in the order in which nginx writes them, by default and with `proxy_pass_header Date`.
 func TestADateThatIsNotTheNodesIsNoticed(t *testing.T) {
+	tier.RealTime(t)
 	const date = "Date: Tue, 05 Jan 2027 01:00:00 GMT"
 	for name, test := range map[string]struct {
 		headers          []string

@@ -6,9 +6,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAMalformedRedirectShowsNoSecret(t *testing.T) {
+	tier.RealTime(t)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Location", "https://${host}"+r.URL.Path)
 		w.WriteHeader(http.StatusMovedPermanently)
@@ -22,6 +25,7 @@ func TestAMalformedRedirectShowsNoSecret(t *testing.T) {
 }
 
 func TestAMalformedAnswerShowsNoSecret(t *testing.T) {
+	tier.RealTime(t)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"data":{"genesis_time":%q}}`, r.URL.Path)
 	}))

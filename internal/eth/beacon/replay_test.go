@@ -19,6 +19,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
 
@@ -96,6 +97,7 @@ func replay(t *testing.T, exchanges ...exchange) *Client {
 }
 
 func TestPrysmChain(t *testing.T) {
+	tier.RealTime(t)
 	c := replay(t)
 	chain := ok(c.Chain(t.Context()))
 	if chain.Genesis.Unix() != 1799050904 || chain.SlotLength != 2*time.Second || chain.SlotsPerEpoch != 32 ||
@@ -112,6 +114,7 @@ func TestPrysmChain(t *testing.T) {
 }
 
 func TestPrysmAttestation(t *testing.T) {
+	tier.RealTime(t)
 	submission := capturedExchange(t, "POST_eth_v2_beacon_pool_attestations")
 	c := replay(t, capturedExchange(t, "GET_eth_v1_validator_attestation_data"), submission)
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: 21, Validator: 58}
@@ -123,6 +126,7 @@ func TestPrysmAttestation(t *testing.T) {
 }
 
 func TestPrysmProposal(t *testing.T) {
+	tier.RealTime(t)
 	submission := capturedExchange(t, "POST_eth_v2_beacon_blocks")
 	c := replay(t, capturedExchange(t, "GET_eth_v3_validator_blocks"), submission)
 	signed := decode[fulu.SignedBlockContents](submission.Req).SignedBlock
@@ -139,6 +143,7 @@ func TestPrysmProposal(t *testing.T) {
 }
 
 func TestPrysmDuties(t *testing.T) {
+	tier.RealTime(t)
 	attesters := capturedExchange(t, "POST_eth_v1_validator_duties_attester")
 	proposers := capturedExchange(t, "GET_eth_v1_validator_duties_proposer")
 	c := replay(t, attesters, proposers)
@@ -171,6 +176,7 @@ func capturedValidators(t *testing.T) (validators []FollowedValidator) {
 }
 
 func TestPrysmSubscriptionsAndPreparation(t *testing.T) {
+	tier.RealTime(t)
 	subscriptions := capturedExchange(t, "POST_eth_v1_validator_sync_committee_subscriptions")
 	subscriptions.Req = bytes.ReplaceAll(subscriptions.Req, []byte(`"until_epoch": "2"`), []byte(`"until_epoch": "256"`))
 	c := replay(t, subscriptions, capturedExchange(t, "POST_eth_v1_validator_duties_sync"), capturedExchange(t, "POST_eth_v1_validator_duties_attester"),
@@ -189,6 +195,7 @@ func TestPrysmSubscriptionsAndPreparation(t *testing.T) {
 }
 
 func TestPrysmSyncMessages(t *testing.T) {
+	tier.RealTime(t)
 	submission := capturedExchange(t, "POST_eth_v1_beacon_pool_sync_committees")
 	c := replay(t, capturedExchange(t, "GET_eth_v1_beacon_blocks_root"), submission)
 	value := ok(c.Fetch(t.Context(), duty.Query{Kind: duty.KindSyncMessage, Slot: 21}))
@@ -203,6 +210,7 @@ func TestPrysmSyncMessages(t *testing.T) {
 }
 
 func TestPrysmAggregatesAndContributions(t *testing.T) {
+	tier.RealTime(t)
 	for _, test := range []struct {
 		duty.Duty
 		get, about, post string
@@ -230,6 +238,7 @@ func TestPrysmAggregatesAndContributions(t *testing.T) {
 }
 
 func TestPrysmValidators(t *testing.T) {
+	tier.RealTime(t)
 	lookUp, validators := capturedExchange(t, "POST_eth_v1_beacon_states_validators"), capturedValidators(t)
 	keys := []tbls.PublicKey{{1}}
 	for _, v := range validators {

@@ -19,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const (
@@ -224,6 +225,7 @@ func answering(status int, answer []byte) http.HandlerFunc {
 }
 
 func TestBadAnswersAreErrorsWithoutSecrets(t *testing.T) {
+	tier.RealTime(t)
 	for _, c := range []struct {
 		status       int
 		answer, want string

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func askChainID(t *testing.T, url string) error {
@@ -36,6 +37,7 @@ func withHeaders(t *testing.T, lines string) string {
 }
 
 func TestAHostedNodeIsAskedAsItsAddressSays(t *testing.T) {
+	tier.RealTime(t)
 	const answer = `{"jsonrpc": "2.0", "result": "0x7"}`
 	asked := make(chan *http.Request, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -71,6 +73,7 @@ func TestAHostedNodeIsAskedAsItsAddressSays(t *testing.T) {
 }
 
 func TestNoFailureOfEitherKindOfNodeShowsASecret(t *testing.T) {
+	tier.RealTime(t)
 	const secret, ok = "Qx7hunter2Zk9Lm4Vb8Tr3Wn6Yp1Sd5Fg", "HTTP/1.1 200 OK\r\n"
 	headers := withHeaders(t, "Authorization: Bearer "+secret)
 	for _, answer := range []string{

@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/samples"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestSamples(t *testing.T) {
@@ -48,6 +49,7 @@ func (c *committee) endWith(certificates [4]*izarkey.Certificate) {
 }
 
 func TestALieAtEachStepIsCaughtAndCostsOneMeeting(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for step := range steps(t) {
 		for liar := range txmss.Seat(4) {
@@ -68,6 +70,7 @@ func TestALieAtEachStepIsCaughtAndCostsOneMeeting(t *testing.T) {
 }
 
 func TestARestartAtEachStepCostsOneMeeting(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for step := range steps(t) + 1 {
 		for _, cutOff := range []txmss.Seats{0b0001, 0b1111} {
@@ -81,6 +84,7 @@ func TestARestartAtEachStepCostsOneMeeting(t *testing.T) {
 }
 
 func TestALieInABatchCostsNoFinishedBatch(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	c := newCommittee(t, 2*batchLeaves)
 	c.makeAllButForget()
@@ -115,6 +119,7 @@ func TestTwoKeysOfOneCharterDoNotShareTheFirstLeaf(t *testing.T) {
 }
 
 func TestABatchIsKeptOnlyIfEachMemberHasMadeIt(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	spoil := func(c *committee, seats ...int) {
 		for _, seat := range seats {

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 var histories = flag.Uint64("histories", 8, "how many histories TestNoLiesAndRestoresSpoilAKey draws")
@@ -41,6 +42,7 @@ type maskUse struct {
 }
 
 func TestNoLiesAndRestoresSpoilAKey(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for seed := range *histories {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

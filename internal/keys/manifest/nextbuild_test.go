@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // nextBuildEdits turn sharing.go into that of a build which writes version 3 of the sharing, with one more required
@@ -18,6 +20,8 @@ var nextBuildEdits = map[string]string{
 
 // The next build is a real one: the compiler makes it from this package, with the edits laid over it.
 func TestCertificatesOfThisBuildVerifyInTheNextBuild(t *testing.T) {
+	tier.Slow(t)
+	tier.Toolchain(t)
 	source := string(must(os.ReadFile("sharing.go")))
 	for old, edited := range nextBuildEdits {
 		if !strings.Contains(source, old) {

@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 type memoryStorage struct{ data []byte }
@@ -27,6 +28,7 @@ func (m *memoryStorage) Append(data []byte) (int64, error) {
 
 // Branches give one position to several validator ids, and one validator id several positions.
 func TestEachBranchStaysAsAMapWasWhereverItsPagesLie(t *testing.T) {
+	tier.Slow(t)
 	draw := rand.New(rand.NewPCG(3, 4))
 	owner := manifest.Key{1}
 	definition := manifest.PoolDefinition{Operators: []manifest.OperatorRecord{{ID: 1, Identity: owner}}}

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func attestation(s duty.Slot) duty.Duty { return duty.Duty{Kind: duty.KindAttestation, Slot: s} }
@@ -212,6 +213,7 @@ func (n *network) loseADisk() {
 }
 
 func TestEachLieIsToldAndBeaten(t *testing.T) {
+	tier.Slow(t)
 	for how, symptom := range symptoms {
 		for f := 1; f <= 2; f++ {
 			t.Run(fmt.Sprintf("%s by %d", how, f), func(t *testing.T) {
@@ -247,6 +249,7 @@ var splitSymptoms = map[string]func(*network, *wire.Consensus) bool{
 }
 
 func TestEachLieIsBeatenThoughTheHeadsAreSplit(t *testing.T) {
+	tier.Slow(t)
 	for how := range symptoms {
 		for f := 1; f <= 2; f++ {
 			t.Run(fmt.Sprintf("%s by %d", how, f), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // ethereumWorld has Ethereum's times, and 6 epochs of 4 slots. The wait ends 4000 ms into a slot.
@@ -183,6 +184,7 @@ func TestACachingNodeKeepsItsFirstAnswer(t *testing.T) {
 }
 
 func TestWithEthereumTimesAProposalIsDueAtAThird(t *testing.T) {
+	tier.RealTime(t)
 	const slots = "validators: 8, operators: 4, committee_sizes: {4: 1}, slots: 4, slots_per_epoch: 2, " +
 		"slot_ms: 120000, ethereum_times: true, block_kb: 8, own_blocks: true"
 	b := newTestbed(t, slots).startAt(t, time.Now().Add(-42*time.Second))

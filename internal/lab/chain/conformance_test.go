@@ -22,6 +22,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
 
@@ -227,6 +228,7 @@ func (p place) address() string {
 }
 
 func TestAnswersFitTheOpenAPIDescription(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	trials := tryEverything(t)
 
@@ -297,6 +299,7 @@ func shape(into map[string]string, path string, value any) map[string]string {
 }
 
 func TestAnswersHaveTheShapeOfARealNodes(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	trials := tryEverything(t)
 	routes, compared := slices.Collect(maps.Keys(new(server).beaconRoutes())), 0
@@ -333,6 +336,7 @@ func TestAnswersHaveTheShapeOfARealNodes(t *testing.T) {
 
 // The description gives no schema for events, only an example.
 func TestHeadEventHasTheDescribedFields(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	description := ok(os.ReadFile(filepath.Join(vectors.Dir(t, "beacon-APIs-v5"), "apis", "eventstream", "index.yaml")))
 	event := regexp.MustCompile(`event: head\n *data: (.*)\n`)

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const allDuties = longSlots + ", aggregation: true, sync_committee: 512, preparation: true, builder_share: 1, blobs: 1"
@@ -41,6 +42,7 @@ func (b *testbed) register(t *testing.T, v duty.ValidatorIndex, to duty.Address)
 }
 
 func TestVerdictsOnExtras(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, allDuties).startNow(t)
 	attesters, data := b.vote(t)
 	sum := func(operator uint32, d duty.Duty, about duty.Root) duty.Message {
@@ -85,6 +87,7 @@ func TestVerdictsOnExtras(t *testing.T) {
 }
 
 func TestBlocksFollowPreparationAndRegistration(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, allDuties).startNow(t)
 	d := b.world.Owed(b.world.first)[0]
 	q := b.query(d)

@@ -23,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // gloasBed is a chain in its first slot under Gloas, and a client that shares no code with the operator's.
@@ -176,6 +177,7 @@ func TestBidsDifferBetweenNodesAndRise(t *testing.T) {
 }
 
 func TestOldEndpointsEndAtTheGloasFork(t *testing.T) {
+	tier.RealTime(t)
 	b := newGloasBed(t, "")
 	b.ask(1, "GET "+b.blockRoute(3, b.world.Owed(b.world.first)[0]), nil, 400, "no blocks of Gloas")
 	b.ask(1, "POST /eth/v1/validator/prepare_beacon_proposer", []int{}, 410, "")
@@ -190,6 +192,7 @@ func TestOldEndpointsEndAtTheGloasFork(t *testing.T) {
 }
 
 func TestASelfBuiltBlockAndItsEnvelope(t *testing.T) {
+	tier.RealTime(t)
 	b := newGloasBed(t, "own_blocks: true, blobs: 1")
 	stream := ok(http.Get(b.BeaconURL(3) + "/eth/v1/events?topics=head_v2")) //nolint:bodyclose // closed below
 	defer func() { _ = stream.Body.Close() }()
@@ -244,6 +247,7 @@ func TestASelfBuiltBlockAndItsEnvelope(t *testing.T) {
 }
 
 func TestBuildersBidOnlyForPreferencesAndAValidAuth(t *testing.T) {
+	tier.RealTime(t)
 	b := newGloasBed(t, "builder_share: 1, unenforced_share: 0.25")
 	d := b.world.Owed(b.world.first + 1)[0]
 	auth := &gloas.SignedBuilderRequestAuth{
@@ -292,6 +296,7 @@ func TestBuildersBidOnlyForPreferencesAndAValidAuth(t *testing.T) {
 }
 
 func TestPayloadAttestationsAreJudged(t *testing.T) {
+	tier.RealTime(t)
 	b := newGloasBed(t, "payload_committee: 1")
 	const pool = "POST /eth/v1/beacon/pool/payload_attestations"
 	everyone := strings.Split("01234567", "")
@@ -326,11 +331,13 @@ func TestPayloadAttestationsAreJudged(t *testing.T) {
 }
 
 func TestGloasAnswersFitTheOpenAPIDescription(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	checkBidAnswers(t, "payload_committee: 4")
 }
 
 func TestHezeAnswersFitTheOpenAPIDescription(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	checkBidAnswers(t, "payload_committee: 4, heze_epoch: 0")
 }

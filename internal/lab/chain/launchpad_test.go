@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
 
@@ -56,6 +57,7 @@ func depositOf(key *tbls.SecretKey, version duty.Version) Deposit {
 }
 
 func TestAValidatorComesAndGoes(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, "validators: 1, operators: 4, committee_sizes: {4: 1}, slots: 100000, slots_per_epoch: 1, slot_ms: 200, deadline_ms: 200").startNow(t)
 	ctx, node, key := t.Context(), b.node(0), ok(tbls.GenerateKey(rand.Reader))
 	chain := ok(node.Chain(ctx))

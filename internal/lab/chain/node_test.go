@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestDialects(t *testing.T) {
@@ -22,6 +23,7 @@ func TestDialects(t *testing.T) {
 }
 
 func TestNodesSpeakTheirDialectAndDateEveryResponse(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, longSlots+", block_ms: [25000, 25000], dialects: [distance, zero]").startNow(t)
 	get := func(operator uint32, path string) *http.Response {
 		before := time.Now().Truncate(time.Second)

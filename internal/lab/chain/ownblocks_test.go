@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestOwnBlocksAreTheChain(t *testing.T) {
@@ -60,6 +61,7 @@ func TestOthersBlocksComeWhereWeOweNone(t *testing.T) {
 }
 
 func TestOnlyAValidBlockOfOursIsAnnounced(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, longSlots+", own_blocks: true, build_ms: 200, blobs: 1").startNow(t)
 	events, err := http.Get(b.BeaconURL(3) + "/eth/v1/events?topics=head")
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // longSlots keeps a whole test within measured slot 0.
@@ -96,6 +97,7 @@ func (b *testbed) perform(t *testing.T, operator uint32, d duty.Duty) duty.Signe
 }
 
 func TestStart(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, "validators: 4, operators: 4, committee_sizes: {4: 1}, slot_ms: 1234, deadline_ms: 1000")
 	if _, err := b.node(1).Chain(t.Context()); !errors.Is(err, beacon.ErrNoGenesis) {
 		t.Errorf("before the start: %v", err)
@@ -117,6 +119,7 @@ func TestStart(t *testing.T) {
 }
 
 func TestVerdicts(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, longSlots+", events: [{at: 0, who: {ids: [2]}, do: bait, with: double}]").startNow(t)
 	owed := b.world.Owed(b.world.first)
 	block, first, second := b.perform(t, 1, owed[0]), b.perform(t, 1, owed[1]), b.perform(t, 1, owed[2])
@@ -173,6 +176,7 @@ func TestVerdicts(t *testing.T) {
 
 // TestJSON holds the answers against the decoders of a client that is not ours, which insist on every field.
 func TestJSON(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, longSlots).startNow(t)
 	exchange := func(path string, body []byte, into any) {
 		method := http.MethodGet
@@ -211,6 +215,7 @@ func TestJSON(t *testing.T) {
 }
 
 func TestBeaconDownHangsUntilItIsOver(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, longSlots+", events: [{at: 0, for: 0.025, who: {ids: [1]}, do: beacon_down}]").startNow(t)
 	ok(b.node(1).CurrentSlot(t.Context()))
 	if early := time.Until(b.chain.Start(b.world.first).Add(ms(1500))); early > 0 {
@@ -233,6 +238,7 @@ func (listener) Notice(slog.Level, string) {}
 func (l listener) Duties(_ duty.Kind, _ duty.Epoch, duties []duty.Duty) { l.duties(duties) }
 
 func TestFollowerHearsOfAReshuffle(t *testing.T) {
+	tier.RealTime(t)
 	b := newTestbed(t, longSlots+", events: [{at: 0.025, do: reshuffle}]").startNow(t)
 	var validators []beacon.FollowedValidator
 	for _, v := range b.Cluster.Validators() {

@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestADepotHandsOutPartsAndTakesInRecords(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	hub, hosts := t.TempDir(), []Placement{{"alpha", Range{1, 2}}, {"beta", Range{3, 4}}, {"gamma", Range{5, 7}}}
 	p := plan("{validators: 20, operators: 7, events: [{at: 0, who: {ids: [1, 7]}, do: lie, how: silent}]}")

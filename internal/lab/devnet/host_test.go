@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -87,6 +88,7 @@ func (r *rig) data(id uint32) string {
 }
 
 func TestOverlappingFaultsAreRecordedAsTheyHappened(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	r := newRig(t, standIn, `
 		{at: 1, for: 1, who: {ids: [1]}, do: kill}, {at: 2, for: 1, who: {ids: [1]}, do: kill, disk: empty},
@@ -119,6 +121,7 @@ func TestOverlappingFaultsAreRecordedAsTheyHappened(t *testing.T) {
 }
 
 func TestStaleDiskIsFromBeforeTheRun(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	r := newRig(t, "#!/bin/sh\necho new > \"$3/data/file\"\nexec sleep 600\n", "{at: 4, who: {ids: [1]}, do: kill, disk: stale, stale_slots: 50}")
 	for id := range r.Operators.each {
@@ -131,6 +134,7 @@ func TestStaleDiskIsFromBeforeTheRun(t *testing.T) {
 }
 
 func TestHostCarriesOnAfterAPowerCut(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	r := newRig(t, standIn, "{at: 0, who: {ids: [1]}, do: kill, disk: empty}")
 	lastBeat := time.Now().UnixMilli() - 100
@@ -153,6 +157,7 @@ func TestHostCarriesOnAfterAPowerCut(t *testing.T) {
 }
 
 func TestOperatorThatStopsByItselfIsACrash(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	r := newRig(t, "#!/bin/sh\nexit 0\n", "")
 	r.run(t, time.Second)

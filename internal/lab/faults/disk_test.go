@@ -13,6 +13,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const hourMS = 3600_000
@@ -50,6 +51,7 @@ func write(file disk.File, text string) disk.File {
 }
 
 func TestPowerCutLeavesOnlyWhatWasSynced(t *testing.T) {
+	tier.RealTime(t)
 	old := Folder{"a": []byte("old")}
 	for name, c := range map[string]struct {
 		do   func(fs disk.FS) error
@@ -86,6 +88,7 @@ func TestPowerCutLeavesOnlyWhatWasSynced(t *testing.T) {
 }
 
 func TestNoDiskFaultMeansTheRealFileSystem(t *testing.T) {
+	tier.RealTime(t)
 	dir := t.TempDir()
 	if fs := ok(during(scenario.Fault{Do: scenario.Slow}).FS(ok(disk.OS(dir)), dir, "unused")); !reflect.DeepEqual(fs, ok(disk.OS(dir))) {
 		t.Errorf("got a %T", fs)
@@ -93,6 +96,7 @@ func TestNoDiskFaultMeansTheRealFileSystem(t *testing.T) {
 }
 
 func TestFullDiskFailsWritesWhileItLasts(t *testing.T) {
+	tier.RealTime(t)
 	timetable := during(scenario.Fault{Do: scenario.FullDisk})
 	dir := t.TempDir()
 	must(t, Folder{"a": nil}.Write(dir))
@@ -107,6 +111,7 @@ func TestFullDiskFailsWritesWhileItLasts(t *testing.T) {
 }
 
 func TestOverlappingSlowDisksAddUp(t *testing.T) {
+	tier.RealTime(t)
 	slow := scenario.Fault{Do: scenario.SlowDisk, Details: scenario.Details{DelayMS: 30}}
 	dir := t.TempDir()
 	fs := ok(during(slow, slow).FS(ok(disk.OS(dir)), dir, ""))
@@ -118,6 +123,7 @@ func TestOverlappingSlowDisksAddUp(t *testing.T) {
 }
 
 func TestDelayEndsASlotAfterItsEvent(t *testing.T) {
+	tier.RealTime(t)
 	timetable := during(scenario.Fault{Do: scenario.Slow, Details: scenario.Details{DelayMS: 5 * hourMS}})
 	if delay := timetable.Delay(scenario.Slow); delay > time.Hour+time.Second || delay < 50*time.Minute {
 		t.Errorf("delay is %v", delay)
@@ -125,6 +131,7 @@ func TestDelayEndsASlotAfterItsEvent(t *testing.T) {
 }
 
 func TestClockIsOffOnlyDuringItsEvent(t *testing.T) {
+	tier.RealTime(t)
 	timetable := during(scenario.Fault{Do: scenario.Clock, Details: scenario.Details{OffsetMS: -hourMS}})
 	if behind := time.Since(timetable.Now()); behind.Round(time.Hour) != time.Hour {
 		t.Errorf("during: %v behind", behind)

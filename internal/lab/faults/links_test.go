@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // bench stands on both sides of the seam: it is the operator's handler, and the real links.
@@ -58,6 +59,7 @@ func peersIn(frames chan delivered) (peers []p2p.ID) {
 }
 
 func TestCutsDropTheRightFramesWhileTheyLast(t *testing.T) {
+	tier.RealTime(t)
 	isolate := func(direction string) scenario.Fault {
 		return scenario.Fault{Do: scenario.Isolate, Details: scenario.Details{Direction: direction}}
 	}
@@ -87,6 +89,7 @@ func TestCutsDropTheRightFramesWhileTheyLast(t *testing.T) {
 }
 
 func TestNetworkDelaysEveryFrameAndKeepsOrder(t *testing.T) {
+	tier.RealTime(t)
 	timetable := during()
 	timetable.Network = scenario.Network{RTTMS: [][]float64{{100}}, JitterMS: 30}
 	b, began := newBench(t, timetable.Links), time.Now()
@@ -101,6 +104,7 @@ func TestNetworkDelaysEveryFrameAndKeepsOrder(t *testing.T) {
 }
 
 func TestLineHoldsManyFramesButNoMoreThanItsWindow(t *testing.T) {
+	tier.RealTime(t)
 	timetable := during()
 	timetable.Network = scenario.Network{RTTMS: [][]float64{{2 * hourMS}}}
 	b := newBench(t, timetable.Links)
@@ -138,6 +142,7 @@ func TestFullLineMovesOnAsItDrains(t *testing.T) {
 }
 
 func TestNothingOvertakesASlowFrame(t *testing.T) {
+	tier.RealTime(t)
 	timetable := during(scenario.Fault{Do: scenario.Slow, Details: scenario.Details{DelayMS: 60}})
 	b, began := newBench(t, timetable.Links), time.Now()
 	b.Send(2, []byte{1})
@@ -155,6 +160,7 @@ func partialsFrame(message duty.Message) []byte {
 }
 
 func TestTapKeepsUncheckedPartialsAndPassesAllOn(t *testing.T) {
+	tier.RealTime(t)
 	var kept []record.Partial
 	b := newBench(t, func(open Opener) Opener {
 		return Tap(open, func(p ...record.Partial) { kept = append(kept, p...) })
@@ -172,6 +178,7 @@ func TestTapKeepsUncheckedPartialsAndPassesAllOn(t *testing.T) {
 }
 
 func TestTapStampsAPartialWithItsArrivalThoughTheOperatorIsBusy(t *testing.T) {
+	tier.RealTime(t)
 	const oneWay, jitter = 20, 30
 	timetable := during()
 	timetable.Network = scenario.Network{RTTMS: [][]float64{{2 * oneWay}}, JitterMS: jitter}
@@ -196,6 +203,7 @@ func TestTapStampsAPartialWithItsArrivalThoughTheOperatorIsBusy(t *testing.T) {
 }
 
 func FuzzTap(f *testing.F) {
+	tier.RealTime(f)
 	f.Add(partialsFrame(duty.Attestation{}))
 	f.Add(partialsFrame(duty.Header{}))
 	f.Fuzz(func(t *testing.T, frame []byte) {

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	poolfolder "github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/report"
 
@@ -57,6 +58,7 @@ type export struct {
 
 // TestHistoriesOfLeaving mixes stops and freeings with the other commands, under the same faults.
 func TestHistoriesOfLeaving(t *testing.T) {
+	tier.Quick(t)
 	for seed := *firstSeed; seed < *firstSeed+*leavingHistories; seed++ {
 		passed := t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cryptotest.SetGlobalRandom(t, seed)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const meantLag = 300 * time.Millisecond
@@ -64,6 +65,7 @@ func TestEachLossBesidePlainClientsFailsItsOwnFinding(t *testing.T) {
 }
 
 func TestARelayHoldsAnswersBackInOrder(t *testing.T) {
+	tier.RealTime(t)
 	listener, err := net.Listen("tcp", loopback+":0")
 	if err != nil {
 		t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // These tests need no namespace. Those of e2e/packets_linux_test.go measure what the kernel gets.
@@ -19,6 +20,7 @@ func newSender(conditions scenario.Network) (*sender, *Host) {
 }
 
 func TestAnUplinkSendsOnePacketAtATimeAndDropsWhatCannotWait(t *testing.T) {
+	tier.RealTime(t)
 	s, to := newSender(scenario.Network{RTTMS: [][]float64{{40}}, UplinkMbit: 12}) // a full packet takes 1 ms
 	now := time.Now()
 	for i := 1; i <= 200; i++ {
@@ -30,6 +32,7 @@ func TestAnUplinkSendsOnePacketAtATimeAndDropsWhatCannotWait(t *testing.T) {
 }
 
 func TestJitterKeepsTheOrder(t *testing.T) {
+	tier.RealTime(t)
 	s, to := newSender(scenario.Network{RTTMS: [][]float64{{0}}, JitterMS: 50})
 	now := time.Now()
 	for i := range 200 {
@@ -59,6 +62,7 @@ var (
 )
 
 func TestNATAdmitsOnlyTimelyAnswers(t *testing.T) {
+	tier.RealTime(t)
 	n := new(nat)
 	n.moveTo(public)
 	now := time.Now()

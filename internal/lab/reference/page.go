@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // WriteVariable, if set in the environment, has each page written instead of compared.
@@ -23,6 +25,7 @@ type Page struct {
 
 // NewPage begins a page.
 func NewPage(t testing.TB, title string) *Page {
+	tier.Also(t, "docs")
 	p := &Page{t: t}
 	p.Heading(1, title)
 	p.Text("<!-- `make docs` writes this page from the code. Do not edit it. -->")

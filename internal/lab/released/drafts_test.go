@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/migration"
@@ -35,6 +36,7 @@ func (r *revival) signOffline(choices migration.Choices) *mandatefile.File {
 }
 
 func TestADraftOfTheMigrationErasesSharesOnlyBesideTheKeystore(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		keys := []tbls.PublicKey{r.leaveUnfinished(true).PublicKey}
@@ -63,6 +65,7 @@ func TestADraftOfTheMigrationErasesSharesOnlyBesideTheKeystore(t *testing.T) {
 
 // Whoever knew that the guardian has revoked the folder's key may be gone, or back from an old disk.
 func TestAMigrationKeepsNoHotKeyThatMayHaveBeenRevoked(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		r.startAll(released.Operators)
@@ -75,6 +78,7 @@ func TestAMigrationKeepsNoHotKeyThatMayHaveBeenRevoked(t *testing.T) {
 }
 
 func TestAHaltThatTheMembersHaveNotConfirmedIsReportedSo(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		r.haltAndStop()

@@ -21,6 +21,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -42,6 +43,7 @@ const firstWithOtherWitnesses = 20_001
 // node, restores, forks, takeovers, true vouches and the migration. No two committees may publish a vote of one key in one
 // epoch, and no halted key may vote. `make upgrade-histories` runs many, and counts their cases.
 func TestDrawnUpgrades(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*upgrades; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { runUpgrade(t, seed, (*history).draw) }) })
@@ -49,6 +51,7 @@ func TestDrawnUpgrades(t *testing.T) {
 }
 
 func TestAHaltThatTheMembersCannotReadStopsTheirKey(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		runUpgrade(t, 0, func(h *history) {

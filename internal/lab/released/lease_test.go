@@ -11,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAHealthyPoolSignsThroughItsMigrationBesideAMemberWithNoExecutionNode(t *testing.T) {
@@ -43,6 +44,7 @@ func signThroughMigration(t *testing.T, withNoNode []string) {
 
 // The opening halts the second committee's key. The nodes fail once its block is read, and their members then restart.
 func TestExecutionNodesFailBetweenAnOpeningAndItsFinality(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		failing    []string

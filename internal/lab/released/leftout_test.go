@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // generatedKey puts one of the fixture's generated keys together from its shares.
@@ -75,6 +76,7 @@ func TestAnOpeningThatLacksAGeneratedKeyBringsBackNoFormerMembers(t *testing.T) 
 
 // The folders have lain idle, as those do that are restored to before a stop. The key's next pool signs with it.
 func TestAnOpeningThatLacksAStopBringsBackNoKeyThatIsLiveElsewhere(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	known.Bug(t, "S1892", "the former members vote beside the key's next pool")
 	synctest.Test(t, func(t *testing.T) {
@@ -100,6 +102,7 @@ func TestAnOpeningThatLacksAStopBringsBackNoKeyThatIsLiveElsewhere(t *testing.T)
 
 // A takeover has dropped the key's move, so the opening has ended its holders' shares. The dealing makes two of those peers.
 func TestAKeyWhoseMoveIsLeftOutSignsOnAfterADealingWithItsHolders(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	known.Bug(t, "C1894", "after the dealing, the key has landed no vote")
 	synctest.Test(t, func(t *testing.T) {

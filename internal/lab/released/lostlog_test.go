@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -30,6 +31,7 @@ func (r *revival) migrateAndRestoreAll() {
 }
 
 func TestAfterAMigrationAllOperatorsCanBeRestored(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		r.migrateAndRestoreAll()
@@ -40,6 +42,7 @@ func TestAfterAMigrationAllOperatorsCanBeRestored(t *testing.T) {
 
 // The backups of v0.3.0 have no old log.
 func TestAfterAMigrationThePoolBringsALostOldLogBack(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		r.migrateAndRestoreAll()
@@ -57,6 +60,7 @@ func TestAfterAMigrationThePoolBringsALostOldLogBack(t *testing.T) {
 
 // Erin is no founder. The guardian is offline, so its signature on the dead end has to travel in the draft.
 func TestAfterAMigrationANewFolderNeedsNoFounder(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		r.startAll([]string{"erin"})

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/released"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func greetAsTheEarlierRelease(conn *keyapi.Conn) {
@@ -25,6 +26,7 @@ func greetAsTheEarlierRelease(conn *keyapi.Conn) {
 }
 
 func TestAPolicyWaitsForTheOldMembersThatACommitteeNeeds(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		r.startChain()

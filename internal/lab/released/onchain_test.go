@@ -9,10 +9,12 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 func TestEachReleasesFoldersWithALaneOpenSignAndReshare(t *testing.T) {
+	tier.Slow(t)
 	for _, name := range released.WithALane {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -26,6 +26,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/released"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/migration"
@@ -51,6 +52,7 @@ type revival struct {
 }
 
 func TestEachReleasesFoldersOpenSignMigrateAndReshare(t *testing.T) {
+	tier.Slow(t)
 	for _, commit := range released.Commits {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()

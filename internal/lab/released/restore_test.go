@@ -6,11 +6,13 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/released"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // A backup by these releases is the vault, byte for byte.
 func TestEachReleasesBackupRestores(t *testing.T) {
+	tier.Slow(t)
 	for _, commit := range released.Commits {
 		r := &revival{T: t, Fixture: released.Unpack(t, commit)}
 		dir := t.TempDir()

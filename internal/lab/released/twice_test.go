@@ -22,6 +22,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/migration"
@@ -30,12 +31,14 @@ import (
 // A pool gets a new guardian, migrates, and stops a key. Then every folder comes back from before all that, and the
 // status tells the owner to migrate. To those folders the first opening is a stranger's record, and so is the stop.
 func TestARestoredPoolDoesNotMigrateASecondTime(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	migrateTwice(t, func(*revival) {})
 }
 
 // A thief has the keys of the guardian that was replaced, and uses no command. The restored witnesses sign their end.
 func TestAFormerGuardiansWordDoesNotMigrateAPoolASecondTime(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	migrateTwice(t, func(r *revival) {
 		entries := testpool.Must(r.pool.Folder().Store.OldEntries())
@@ -138,6 +141,7 @@ func decideWith(state *poollog.State, change poollog.Change, identityOf func(clu
 
 // A new hot key was only a notice at the operators until the next entry. So another copy of the folder lacks it.
 func TestAMigrationFromAStaleFolderBringsNoRevokedHotKeyBack(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		guardian := testpool.Must(folder.LoadGuardianKey(r.Path("guardian", "guardian.vault"), released.GuardianPassword))

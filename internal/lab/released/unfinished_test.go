@@ -23,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/migration"
@@ -30,6 +31,7 @@ import (
 
 // The earlier release's command died after its entry, when only two members had handed over. So the key stands still.
 func TestTheMigrationFinishesAHalfHandedOverChange(t *testing.T) {
+	tier.Slow(t)
 	for name, isStop := range map[string]bool{"a resharing": false, "a stop": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -50,6 +52,7 @@ func TestTheMigrationFinishesAHalfHandedOverChange(t *testing.T) {
 
 // The stop had failed, so its owner may have destroyed the keystore since. The members' shares are then all that is left.
 func TestAMigrationErasesNoSharesWithoutTheKeystore(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		keys := []tbls.PublicKey{r.leaveUnfinished(true).PublicKey}
@@ -71,6 +74,7 @@ func TestAMigrationErasesNoSharesWithoutTheKeystore(t *testing.T) {
 
 // The earlier release's command gave the certificate to Erin alone, who is away while the migration asks for it.
 func TestACertificateThatTurnsUpAfterTheDraftStillCounts(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		next := r.leaveUnfinished(false)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"runtime"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // runSeeds runs count seeds, each a stride after the last, and fails the test for each violation.
@@ -39,6 +41,7 @@ func TestPromisesHold(t *testing.T) {
 }
 
 func TestPromisesHoldWithEveryDuty(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	total := runSeeds(t, firstBusySeed, 4, 2)
 	for _, kind := range []string{"sync message", "aggregate", "contribution", "registration"} {
@@ -49,6 +52,7 @@ func TestPromisesHoldWithEveryDuty(t *testing.T) {
 }
 
 func TestPromisesHoldThroughHandovers(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	total := runSeeds(t, firstHandoverSeed+1, 16, 4)
 	if total.RequiredOfSuccessors == 0 || total.Faults["old vault"] == 0 || len(total.Lies) == 0 {
@@ -57,6 +61,7 @@ func TestPromisesHoldThroughHandovers(t *testing.T) {
 }
 
 func TestPromisesHoldUnderWrongClocks(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	total := runSeeds(t, firstClockSeed, 16, 1)
 	for _, fault := range []string{"one node's clock", "one node's beacon_down", "clock", "resumed snapshot with its old time"} {
@@ -67,6 +72,7 @@ func TestPromisesHoldUnderWrongClocks(t *testing.T) {
 }
 
 func TestPromisesHoldWhateverIsRestored(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	total := runSeeds(t, firstRestoreSeed, 16, 1)
 	for _, fault := range []string{"kill stale", "resumed snapshot", "bait redraw", "bait surround", "reshuffle", "no_finality"} {
@@ -77,6 +83,7 @@ func TestPromisesHoldWhateverIsRestored(t *testing.T) {
 }
 
 func TestPromisesHoldWhenNodesNameAHigherSourceWithoutFinality(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	total := runSeeds(t, firstFinalitySeed, 2, 1)
 	for _, fault := range []string{"bait higher", "no_finality", "kill stale", "vouch"} {
@@ -90,6 +97,7 @@ func TestPromisesHoldWhenNodesNameAHigherSourceWithoutFinality(t *testing.T) {
 }
 
 func TestPromisesHoldBesideForksAndEmptySlots(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	total := runSeeds(t, firstTargetSeed+10, 8, 1)
 	for _, fault := range []string{"fork", "late_block", "clock", "empty first slot"} {
@@ -103,6 +111,7 @@ func TestPromisesHoldBesideForksAndEmptySlots(t *testing.T) {
 }
 
 func TestPromisesHoldWithEthereumsTimes(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	total := runSeeds(t, firstEthereumSeed, 10, 1)
 	for _, fault := range []string{"orphaned first slot", "empty first slot", "kill stale", "clock", "no_finality"} {
@@ -116,6 +125,7 @@ func TestPromisesHoldWithEthereumsTimes(t *testing.T) {
 }
 
 func TestPromisesHoldAcrossTheGloasFork(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	total := runSeeds(t, firstGloasSeed, 6, 1)
 	for _, kind := range []string{"payload attestation", "proposer preferences", "envelope"} {
@@ -126,6 +136,7 @@ func TestPromisesHoldAcrossTheGloasFork(t *testing.T) {
 }
 
 func TestPromisesHoldAcrossTheHezeFork(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	runSeeds(t, firstHezeSeed, 2, 1)
 }
@@ -151,6 +162,7 @@ func TestTheRangesTakeTurns(t *testing.T) {
 }
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
+	tier.Slow(t)
 	var last []byte
 	for _, seed := range []uint64{
 		0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1,
@@ -172,6 +184,7 @@ func TestOneSeedGivesOneTrace(t *testing.T) {
 // Each of these seeds once lost an eligible duty: to a clock that stepped back over a slot's start, to a step that was
 // noticed only in the next epoch, or to a list of attesters that no head had checked.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, seed := range []uint64{83, firstClockSeed + 6275, firstClockSeed + 9441, firstRestoreSeed + 4542, firstRestoreSeed + 32502} {
 		for _, v := range Run(seed, nil).Violations {
@@ -198,6 +211,7 @@ func TestTheWaitRunsFromTheNodesSecondHoweverFarAheadWeAre(t *testing.T) {
 }
 
 func TestASnapshotOfAProcessThatCarriedOnIsNoticed(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	total := runSeeds(t, firstUptimeSeed, 1, 1)
 	if total.Faults["snapshot noticed"] == 0 {
@@ -209,6 +223,7 @@ func TestASnapshotOfAProcessThatCarriedOnIsNoticed(t *testing.T) {
 // In the second, a clock that caught up in small steps once had every later slot wait for too long.
 // In the third, a second start once forgot a block from the future.
 func TestSeedsThatTheClockOnceFailed(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for _, seed := range []uint64{9001, 174, 3091} {
 		runSeeds(t, firstClockSeed+seed, 1, 1)
@@ -217,6 +232,7 @@ func TestSeedsThatTheClockOnceFailed(t *testing.T) {
 
 // Each of these seeds once showed one fault, of the product or of the judge.
 func TestSeedsThatEachShowedOneFault(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, seed := range map[string]uint64{
 		// The epoch's first block comes just after two members have stopped waiting for it. A liar then leads.

@@ -10,9 +10,11 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAnswers(t *testing.T) {
+	tier.RealTime(t)
 	const event = "event: head\ndata: {}\n\n"
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -143,6 +144,7 @@ func TestAVaultFromBeforeAnImportExpectsItsKey(t *testing.T) {
 
 // The members see a vote in the epoch of their restore. It is their own.
 func TestAKeySignsAgainAfterARestoreToTheTimeOfItsCheck(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	virtual.Run(t, oneImport(), func(n *virtual.Network) {
 		n.RunTo(0.7)

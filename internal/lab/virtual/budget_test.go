@@ -17,6 +17,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -38,6 +39,7 @@ var dutyBudget = counts{
 const firstCounted, countedSlots = 32, 32
 
 func TestTheBudgetOfAnIdleOperator(t *testing.T) {
+	tier.Quick(t)
 	var m meter
 	options := virtual.Options{Scenario: "{validators: 1, proposal_share: 0, slots: 65}", Before: m.attach}
 	virtual.Run(t, options, func(n *virtual.Network) {
@@ -54,6 +56,7 @@ func TestTheBudgetOfAnIdleOperator(t *testing.T) {
 }
 
 func TestTheBudgetOfADuty(t *testing.T) {
+	tier.Quick(t)
 	const validators = 128 // each attests once in the epoch
 	// How many frames share a datagram depends on how many threads run at once, so every machine counts with two.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -38,6 +39,7 @@ events:
 `
 
 func TestSevenOperators(t *testing.T) {
+	tier.Also(t, "day", "-epochs=225")
 	t.Parallel()
 	slots := 32 * *epochs
 	options := virtual.Options{Scenario: fmt.Sprintf(sevenOperators, slots)}

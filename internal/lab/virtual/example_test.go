@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -15,6 +16,7 @@ import (
 // The tests of this file show how to write each kind of test.
 
 func TestACalmNetworkLandsEveryDuty(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	virtual.Run(t, virtual.Options{}, func(n *virtual.Network) {
 		n.ExpectAllLanded(0, 64)
@@ -22,6 +24,7 @@ func TestACalmNetworkLandsEveryDuty(t *testing.T) {
 }
 
 func TestAMemberWithAnOldStoreCatchesUp(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	virtual.Run(t, virtual.Options{}, func(n *virtual.Network) {
 		restored := n.Operator(1)
@@ -39,6 +42,7 @@ func TestAMemberWithAnOldStoreCatchesUp(t *testing.T) {
 }
 
 func TestTwoClocksThatAreAMinuteAheadStopACommitteeOfFour(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	virtual.Run(t, virtual.Options{}, func(n *virtual.Network) {
 		n.RunTo(31.9)
@@ -50,6 +54,7 @@ func TestTwoClocksThatAreAMinuteAheadStopACommitteeOfFour(t *testing.T) {
 }
 
 func TestAnOperatorRefusesANodeOfAnotherNetwork(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	otherNetwork := virtual.Edit("/beacon/genesis", func(answer virtual.Object) {
 		answer["data"].(virtual.Object)["genesis_validators_root"] = "0x" + strings.Repeat("ab", 32)
@@ -67,6 +72,7 @@ func TestAnOperatorRefusesANodeOfAnotherNetwork(t *testing.T) {
 }
 
 func TestASpareNodeTakesOver(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	virtual.Run(t, virtual.Options{Nodes: 2}, func(n *virtual.Network) {
 		n.RunTo(10.5)
@@ -78,6 +84,7 @@ func TestASpareNodeTakesOver(t *testing.T) {
 }
 
 func TestThePoolReplacesADeadOperator(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	options := virtual.Options{
 		Scenario: `

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -163,6 +164,7 @@ events:
   - {at: 0, who: {count: 1}, do: kill}`
 
 func TestACommitteeNamesMoreRightHeadsThanAPlainClient(t *testing.T) {
+	tier.Also(t, "heads", "-mainnet-seeds=20")
 	var mu sync.Mutex
 	var sum record.Report
 	t.Run("seed", func(t *testing.T) {

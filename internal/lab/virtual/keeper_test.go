@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -112,6 +113,8 @@ func TestProvenStartsLoseOnlyTheTimeAway(t *testing.T) {
 
 // Here keepers also live through the kills that change a disk, so that nothing but the stamp shows it to be old.
 func TestSeedsThatLoseDisksAreSafeWithAndWithoutStamps(t *testing.T) {
+	tier.Also(t, "old-disks", "-every-old-disk")
+	tier.Also(t, "large-old-disks", "-large-old-disks")
 	t.Parallel()
 	paths := must(filepath.Glob(repository + "scenarios/old-disk-and-*.yaml"))
 	if *everyOldDisk || *largeOldDisks {

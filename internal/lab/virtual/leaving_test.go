@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -44,6 +45,7 @@ func holds(o *virtual.Operator, key tbls.PublicKey) bool {
 
 // One member is down during the stop, and another comes back from a backup. Both then have a share with no limit.
 func TestAStoppedValidatorAttestsUpToItsHistoryAndNeverOverIt(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	options := virtual.Options{
 		Scenario: "{validators: 1, slots_per_epoch: 4, slots: 68, proposal_share: 0}", Allow: mayMissDuties,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/addressbook"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -202,6 +203,7 @@ func TestDoctorHasThePortTestedFromOutside(t *testing.T) {
 }
 
 func TestARelayedLinkBecomesDirectOnceAPortOpens(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	options := aCommitteeAndSpares(2, 16)
 	options.Before = hideTheCommittee

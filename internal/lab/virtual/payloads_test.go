@@ -18,6 +18,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
@@ -81,6 +82,7 @@ func TestPayloadAttestationsLandWhereOwnViewsDiffer(t *testing.T) {
 }
 
 func TestAnExitOfFuluAndAnExitOfGloasBothHoldUnderGloas(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	const scenario = "{slots: 16, slots_per_epoch: 8, gloas_epoch: 1, proposal_share: 0}"
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -147,6 +148,7 @@ func TestABadFileChangesNothingAndSaysSo(t *testing.T) {
 }
 
 func TestSettingsChangeWithNoRestartOrSayThatTheyNeedOne(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	options := virtual.Options{Scenario: "validators: 32\nslots: 8\nproposal_share: 1\nblock_ms: [3000, 3000]"}
 	virtual.Run(t, options, func(n *virtual.Network) {

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -37,6 +38,7 @@ events:
 `
 
 func TestAScenariosEventsAreCarriedOut(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	result := virtual.Run(t, virtual.Options{Scenario: withProcessFaults}, func(n *virtual.Network) {
 		n.RunTo(5)
@@ -63,6 +65,7 @@ func TestAScenariosEventsAreCarriedOut(t *testing.T) {
 }
 
 func TestScenarioFiles(t *testing.T) {
+	tier.Also(t, "virtual-scenarios", "-scenarios=scenarios/faults/*.yaml")
 	t.Parallel()
 	paths, err := filepath.Glob(repository + *scenarioFiles)
 	if err != nil || len(paths) == 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -184,6 +185,7 @@ func TestPeersPlansClearAMemberThatHasNoLog(t *testing.T) {
 
 // Three former members have vaults from before a move, and have lost the pool's folder. Nobody who knows better is left.
 func TestMembersThatKnowNoPoolSignNothing(t *testing.T) {
+	tier.Quick(t)
 	t.Parallel()
 	virtual.Run(t, apart(""), func(n *virtual.Network) {
 		restore := takeImages(n, 1, 2, 3)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -37,6 +38,7 @@ func stopPhases() []float64 {
 }
 
 func TestACommitteeThatIsStoppedAndStartedLosesOnlyItsAbsenceAndOneSlot(t *testing.T) {
+	tier.Also(t, "stops", "-every-phase")
 	t.Parallel()
 	downTimes := []time.Duration{5 * time.Second}
 	if *everyPhase {

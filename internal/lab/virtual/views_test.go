@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/doctor"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -424,6 +425,8 @@ var viewedFaults = []viewedFault{
 }
 
 func TestEveryConcernHasAFault(t *testing.T) {
+	tier.Quick(t)
+	tier.RealTime(t)
 	for _, name := range monitor.ConcernNames() {
 		shows := func(f viewedFault) bool {
 			return slices.Contains(strings.Fields(strings.ReplaceAll(f.concerns, "!", "")), string(name))

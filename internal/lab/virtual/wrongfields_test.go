@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -181,6 +182,8 @@ func chooseLies(t *testing.T, all []lie) []lie {
 }
 
 func TestWrongFields(t *testing.T) {
+	tier.Also(t, "wrong-fields-sample", "-wrong-fields-sample=8")
+	tier.Also(t, "wrong-fields", "-wrong-fields=$PART")
 	t.Parallel()
 	calm := map[plot]*traffic{}
 	var all []lie

@@ -11,9 +11,11 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestExecutionNodes(t *testing.T) {
+	tier.RealTime(t)
 	spec := duty.ChainSpec{GenesisTime: uint32(time.Now().Add(-time.Hour).Unix()), SlotMS: 12_000, SlotsPerEpoch: 4}
 	chain := ledger.New(ledger.Config{})
 	chain.Begin(spec, ledger.Steady(spec))

@@ -19,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
@@ -53,6 +54,7 @@ func recordedNode(t *testing.T, take http.HandlerFunc) *beacon.Client {
 }
 
 func TestARequestIsRepeatedOnlyUntilTheDeadline(t *testing.T) {
+	tier.RealTime(t)
 	bid := &gloas.SignedExecutionPayloadBid{Message: new(gloas.ExecutionPayloadBid)}
 	body := &gloas.BeaconBlockBody{SignedExecutionPayloadBid: bid}
 	block := duty.Signed{
@@ -93,6 +95,7 @@ func TestARequestIsRepeatedOnlyUntilTheDeadline(t *testing.T) {
 }
 
 func TestALongRequestIsNotFinishedAfterTheDeadline(t *testing.T) {
+	tier.RealTime(t)
 	vote := duty.Signed{Duty: duty.Duty{Kind: duty.KindAttestation, Slot: 1}, Value: duty.Attestation{}}
 	platform, read := new(setClock), make(chan error, 1)
 	node := recordedNode(t, func(_ http.ResponseWriter, r *http.Request) {

@@ -20,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
@@ -210,6 +211,7 @@ func TestTheKeeperPassesOnSignalsAndExitCodes(t *testing.T) {
 }
 
 func TestAKeeperWhoseNextWorkerCannotStartKeepsTheStampAndTheFolder(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	dir := t.TempDir()
 	f := startKeeper(t, dir)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/handover"
 	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
@@ -127,6 +128,7 @@ func TestAnErasureOfManyKeysWaitsForTheAttestations(t *testing.T) {
 
 // Checks take no virtual time, so the wait for the attestations stands in for them.
 func TestAnErasureThatIsTooLongForItsEpochIsDoneInParts(t *testing.T) {
+	tier.Slow(t)
 	inWorld(t, func(p *pool) {
 		const keys, firstPart = 130, 128
 		for _, m := range p.op {

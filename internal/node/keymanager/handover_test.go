@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/handover"
 )
 
@@ -354,6 +355,7 @@ func TestTheFirstGenerationIsHandedOverOnlyFromItsFirstEpoch(t *testing.T) {
 
 // The liars show their handovers to operator 1 alone, so late that a first limit may not be followed any more.
 func TestALateHandoverOfLiarsStopsAllOrNone(t *testing.T) {
+	tier.Slow(t)
 	for name, test := range map[string]struct {
 		members, liars []id
 		ticksLeft      float64

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAFullOperatorGetsANewSeatBeforeTheOldShareIsErased(t *testing.T) {
@@ -110,6 +111,7 @@ func TestThreePoolsThatWithholdProofsInTurnHoldUpAnErasureOnlyOnce(t *testing.T)
 // A second pool has moved its keys away from our operator, to members of its own. They prove their shares, but in each
 // round of second answers one of them leaves out one more key. Meanwhile the first pool gives us a validator.
 func TestASecondPoolCannotKeepANewValidatorOutOfService(t *testing.T) {
+	tier.Slow(t)
 	const keys = 60 // each stalls us for two seconds
 	for name, withholds := range map[string]bool{"control": false, "withholds": true} {
 		t.Run(name, func(t *testing.T) {
@@ -157,6 +159,7 @@ func TestASecondPoolCannotMakeUsHoldMoreSharesThanOurCapacity(t *testing.T) {
 }
 
 func TestAPoolThatHasMovedManyUnstakedKeysAwayHoldsUpNoOtherAndGetsSeatsOnceTheyAreStaked(t *testing.T) {
+	tier.Slow(t)
 	inWorld(t, func(first *pool) {
 		victim := first.op[1]
 		victim.setCapacity(2)

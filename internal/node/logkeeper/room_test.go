@@ -8,9 +8,11 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAFullLogStaysWithinItsRoom(t *testing.T) {
+	tier.Slow(t)
 	for name, fill := range map[string]func(*world){
 		"bodies": func(w *world) {
 			for w.State.Spent() < 1100<<10 {

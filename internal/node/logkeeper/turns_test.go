@@ -9,9 +9,11 @@ import (
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAKeyWaitsOnlyBehindItsOwnKind(t *testing.T) {
+	tier.RealTime(t)
 	folder := t.TempDir()
 	must(t, os.WriteFile(filepath.Join(folder, "pool.json"), definition.Text(), 0o600))
 	k := newKeeper(folder)

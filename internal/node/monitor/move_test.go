@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAMoveThatCannotBeSavedLeavesTheStatusWhereItWas(t *testing.T) {
+	tier.RealTime(t)
 	contactFile := filepath.Join(t.TempDir(), "status.json")
 	s, err := Serve(sockets.TCP, "127.0.0.1:0", nil, contactFile, seated(t, 1))
 	if err != nil {

@@ -5,9 +5,12 @@ import (
 	"runtime/debug"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestMemoryLimitFollowsTheLiveHeap(t *testing.T) {
+	tier.RealTime(t)
 	t.Setenv("GOGC", "")
 	t.Setenv("GOMEMLIMIT", "")
 	collectOnlyWhenFull()
@@ -29,6 +32,7 @@ func TestMemoryLimitFollowsTheLiveHeap(t *testing.T) {
 }
 
 func TestAnOverloadedOperatorsHeapGetsRoomToDouble(t *testing.T) {
+	tier.RealTime(t)
 	const size = 256 << 20
 	live := make([]byte, size)
 	overloaded.Store(true)

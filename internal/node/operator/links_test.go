@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
@@ -49,6 +50,7 @@ func startWithLink(t *testing.T, name, target string) error {
 
 // The store could never be written, so the operator would run, and sign nothing.
 func TestAnOperatorWhoseSlashingStoreIsALinkSaysSoAtItsStart(t *testing.T) {
+	tier.RealTime(t)
 	err := startWithLink(t, filepath.Join(operator.DataDir, "slashing.log"), filepath.Join(t.TempDir(), "slashing.log"))
 	if err == nil || !strings.Contains(err.Error(), "symbolic link") {
 		t.Errorf("the start gave %v", err)
@@ -56,12 +58,14 @@ func TestAnOperatorWhoseSlashingStoreIsALinkSaysSoAtItsStart(t *testing.T) {
 }
 
 func TestAnOperatorWhoseDataFolderIsALinkStarts(t *testing.T) {
+	tier.RealTime(t)
 	if err := startWithLink(t, operator.DataDir, t.TempDir()); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestTheStatusFileIsWrittenThroughNoPlantedLink(t *testing.T) {
+	tier.RealTime(t)
 	victim := filepath.Join(t.TempDir(), "backup")
 	if err := disk.Save(victim, []byte("shares")); err != nil {
 		t.Fatal(err)

@@ -9,10 +9,12 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/forwarder"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // One of those that it was given is a founder that has moved, and the other came later.
 func TestANewcomerTakesTheRelaysThatItWasGiven(t *testing.T) {
+	tier.RealTime(t)
 	dir := filepath.Join(t.TempDir(), RelaysDir)
 	founders := []forwarder.Operator{{Name: "gone", Addresses: []string{"gone:1"}}}
 	for _, name := range []string{"founder", "later"} {

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // greetedByLarge returns a Syncer with many imported keys, which has greeted operator 2.
@@ -34,6 +35,7 @@ func (h *sentFrames) counts() (sent int) {
 }
 
 func TestLargePeersSendAllCountsOnlyIfTheyDiffer(t *testing.T) {
+	tier.RealTime(t)
 	same := func(*sharedb.CertifiedShare) {}
 	for name, change := range map[string]func(*sharedb.CertifiedShare){
 		"nothing":       same,

@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/api"
 	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -112,6 +113,7 @@ func (w *world) mendEight() *report.Outcome { return must(w.pool.Mend(w.Context(
 var lastFour = []id{5, 6, 7, 8}
 
 func TestAMenderReplacesTheDeadAfterTheRulesTime(t *testing.T) {
+	tier.Quick(t)
 	underRule(t, lastFour, func(w *world) {
 		w.setRule(9)
 		w.nodes[8].kill()

@@ -22,6 +22,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // answerer answers the questions of one request.
@@ -114,6 +115,7 @@ func (w *world) forge(byzantineIDs []id, change func(*manifest.Sharing)) {
 }
 
 func TestADealerOfBadSharesStripsNobodyElse(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 8, func(w *world) {
 		w.create(seven)
 		w.nodes[7].kill()
@@ -319,6 +321,7 @@ func (w *world) harvest(session dkg.Session) (read int) {
 }
 
 func TestStepsOutOfOrderDiscloseNoNewKey(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 4, func(w *world) {
 		if read := w.harvest(w.mandated(four)); read > 0 {
 			w.Errorf("the thief has read %d deals", read)
@@ -327,6 +330,7 @@ func TestStepsOutOfOrderDiscloseNoNewKey(t *testing.T) {
 }
 
 func TestStepsOutOfOrderDiscloseNoLiveKey(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 4, func(w *world) {
 		w.create(four)
 		w.cutAt(keyapi.Open.Name, nil, func() { w.refresh() })

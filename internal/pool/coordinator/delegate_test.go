@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/api"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
@@ -54,6 +55,7 @@ func (w *world) createOnce(name string, count int) []deposit.Data {
 func lastError[A, B any](_ A, _ B, err error) error { return err }
 
 func TestAnOfflineGuardianDelegatesAndRevokes(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 5, func(w *world) {
 		ctx, terms := w.Context(), delegation(3, 2)
 		terms.Operators, terms.Payees = []id{2, 3, 4, 5}, []mandate.Payee{{Withdrawal: duty.Address{1}, FeeRecipient: duty.Address{7}}}

@@ -27,6 +27,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/sharesync"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -43,6 +44,7 @@ var (
 // The seeds take the attackers in turn. All but the last must leave alone a validator that no mandate names.
 // A seed fixes the draws, but not the keys or the order of goroutines.
 func TestHostileFieldsEndNoOperator(t *testing.T) {
+	tier.Also(t, "hostile-fields", "-hostile-for=$SOAK")
 	t.Parallel()
 	run := func(seed uint64) bool {
 		return t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestImport(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 4, func(w *world) {
 		keys := wholeKeys(2)
 		keys[1].History = duty.Watermark{Source: 29, Target: 30}
@@ -102,6 +104,7 @@ func (w *world) stop(keys []coordinator.WholeKey) (map[tbls.PublicKey]duty.Water
 }
 
 func TestStop(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 4, func(w *world) {
 		keys := w.imported()
 		key := keys[0].Secret.PublicKey()

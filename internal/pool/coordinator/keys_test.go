@@ -12,12 +12,14 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
 
 func TestAGuardianOfTwoOfThreeStaysOffline(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 5, func(w *world) {
 		ctx := w.Context()
 		guardian := manifest.Guardian{Threshold: 2}

@@ -17,12 +17,14 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
 func TestALifeFromPlanToExit(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 8, func(w *world) {
 		ctx := w.Context()
 		w.ok(w.pool.Plan([][]id{four, seven}, planner.ValidatorOptions{Compounding: true, Gwei: 64e9}))

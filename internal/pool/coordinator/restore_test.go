@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -39,6 +40,7 @@ func (w *world) publishedButForHandovers() []byte {
 }
 
 func TestAnOlderOrLostStoreIsFetchedAgain(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 5, func(w *world) {
 		stores := [][]byte{nil, w.store()}
 		w.plan(four)

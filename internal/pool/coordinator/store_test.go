@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -129,6 +130,7 @@ func TestALostStoreFindsThePoolAfterItsFoundersHaveLeft(t *testing.T) {
 }
 
 func TestBadInputLosesNothing(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 4, func(w *world) {
 		ctx := w.Context()
 		w.create(four)

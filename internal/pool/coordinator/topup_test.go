@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
@@ -206,6 +207,7 @@ func TestNoCrashWritesATopUpTwice(t *testing.T) {
 }
 
 func TestATopUpGoesToTheSameAddress(t *testing.T) {
+	tier.Quick(t)
 	inWorld(t, 4, func(w *world) {
 		c := w.create(four)[0]
 		thiefs := must(deposit.NewCredentials(deposit.Execution, duty.Address{9}))

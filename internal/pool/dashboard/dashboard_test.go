@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -26,6 +27,7 @@ func get(t *testing.T, service http.Handler, url, authorization string) int {
 }
 
 func TestWhoIsAnswered(t *testing.T) {
+	tier.RealTime(t)
 	for _, c := range []struct {
 		token, host, authorization string
 		want                       int
@@ -48,6 +50,7 @@ func TestWhoIsAnswered(t *testing.T) {
 }
 
 func TestNoReportAndAnOldReportAreNotShown(t *testing.T) {
+	tier.RealTime(t)
 	old := fresh()
 	old.Time = old.Time.Add(-2 * longestSilence)
 	for _, report := range []*watch.Report{nil, old} {
@@ -60,6 +63,7 @@ func TestNoReportAndAnOldReportAreNotShown(t *testing.T) {
 }
 
 func TestAMistypedFilterIsRefused(t *testing.T) {
+	tier.RealTime(t)
 	for _, query := range []string{"signing=stoped", "status=x", "cause=x", "operator=alice", "limit=1001", "offset=-1"} {
 		if got := get(t, serving(fresh(), ""), "http://localhost/v1/validators?"+query, ""); got != http.StatusBadRequest {
 			t.Errorf("%s gives %d", query, got)

@@ -6,9 +6,11 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestEtherFromInsideATransactionCountsOnlyIfTheBuilderNamedIt(t *testing.T) {
+	tier.RealTime(t)
 	ours, builder, contract, stranger := duty.Address{1}, duty.Address{2}, duty.Address{3}, duty.Address{4}
 	const payment, deposit, fees = 7e9, 3e18, 200
 	call := lastTransaction{builder, contract, 0, 1}

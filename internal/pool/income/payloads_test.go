@@ -11,6 +11,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 type object = map[string]any
@@ -52,6 +53,7 @@ func nodeWithBlock(t *testing.T, coinbase duty.Address, last lastTransaction, ed
 }
 
 func TestABuildersPaymentIsToldFromFees(t *testing.T) {
+	tier.RealTime(t)
 	ours, former, builder, stranger := duty.Address{1}, duty.Address{2}, duty.Address{3}, duty.Address{4}
 	paid := func(source Source, to duty.Address, wei int64) Proposal {
 		return Proposal{Source: source, FeeRecipient: to, Wei: big.NewInt(wei)}

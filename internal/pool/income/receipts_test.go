@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func valuerOf(node *execution.Client) valuer {
@@ -14,6 +15,7 @@ func valuerOf(node *execution.Client) valuer {
 }
 
 func TestAnExecutionPaymentIsAtMostWhatWasPromised(t *testing.T) {
+	tier.RealTime(t)
 	ours, builder, stranger := duty.Address{1}, duty.Address{3}, duty.Address{4}
 	const promised = 900
 	for last, want := range map[lastTransaction]int64{
@@ -35,6 +37,7 @@ func TestAnExecutionPaymentIsAtMostWhatWasPromised(t *testing.T) {
 }
 
 func TestReceiptsMustAddUpToTheirBlocksGas(t *testing.T) {
+	tier.RealTime(t)
 	for name, c := range map[string]struct {
 		header, soFar execution.Quantity
 		isTaken       bool

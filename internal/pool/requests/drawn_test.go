@@ -23,6 +23,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/request"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 var drawnPools = flag.Int("pools", 400, "how many pools TestDrawnPoolsPassTheCheckOnlyIfAllStakeCrosses draws")
@@ -134,6 +135,7 @@ func (d *depositor) step(random *rand.Rand, capEther uint16, given map[tbls.Publ
 }
 
 func TestDrawnPoolsPassTheCheckOnlyIfAllStakeCrosses(t *testing.T) {
+	tier.Slow(t)
 	passed := 0
 	for seed := range uint64(*drawnPools) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func ok[T any](v T, err error) T {
@@ -39,6 +41,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestChildrenDieWithAKilledLauncher(t *testing.T) {
+	tier.RealTime(t)
 	launcher := exec.Command(os.Args[0])
 	launcher.Env = append(os.Environ(), launcherRole+"=1")
 	output := bufio.NewReader(ok(launcher.StdoutPipe()))
@@ -61,6 +64,7 @@ func TestChildrenDieWithAKilledLauncher(t *testing.T) {
 }
 
 func TestUsageIsSeenWhileAliveAndKeptAfter(t *testing.T) {
+	tier.RealTime(t)
 	group := ok(NewGroup())
 	defer group.Close()
 	p := ok(group.Start(exec.Command("/bin/sh", "-c", "while :; do :; done"), Nobody))

@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"go/ast"
+	"slices"
+)
+
+// reach visits a declaration and all that it names, in its package's tests and in the lab.
+//
+// It knows no types. So if it is to follow methods, it takes each method of that name in the same package's tests.
+func (m *module) reach(start declaration, methods bool, visit func(declaration)) {
+	seen := map[ast.Node]bool{start.node: true}
+	for queue := []declaration{start}; len(queue) > 0; queue = queue[1:] {
+		visit(queue[0])
+		functions, named := m.named(queue[0])
+		if methods {
+			functions = slices.Concat(functions, named)
+		}
+		for _, d := range functions {
+			if !seen[d.node] {
+				seen[d.node] = true
+				queue = append(queue, d)
+			}
+		}
+	}
+}
+
+// named returns the functions and variables that a declaration names, and the methods that it may call.
+func (m *module) named(d declaration) (functions, methods []declaration) {
+	if known, has := m.uses[d.node]; has {
+		return known[0], known[1]
+	}
+	var inspect func(ast.Node) bool
+	inspect = func(n ast.Node) bool {
+		switch n := n.(type) {
+		case *ast.SelectorExpr:
+			if from, name := d.file.imported(n); m.packages[from] != nil {
+				functions = append(functions, m.packages[from].names[name]...)
+			} else if from == "" {
+				ast.Inspect(n.X, inspect)
+			}
+			return false
+		case *ast.CallExpr:
+			if selector, is := n.Fun.(*ast.SelectorExpr); is && d.file.isTest {
+				if from, _ := d.file.imported(selector); from == "" {
+					methods = append(methods, d.file.pkg.methods[selector.Sel.Name]...)
+				}
+			}
+		case *ast.KeyValueExpr:
+			ast.Inspect(n.Value, inspect) // the key is as a rule a field's name
+			return false
+		case *ast.Ident:
+			for _, other := range d.file.pkg.names[n.Name] {
+				// The parser has resolved what this file declares, so a local name hides the package's.
+				if n.Name != "_" && (n.Obj == nil || n.Obj.Decl == other.node) {
+					functions = append(functions, other)
+				}
+			}
+		}
+		return true
+	}
+	ast.Inspect(d.node, inspect)
+	methods = slices.DeleteFunc(methods, func(method declaration) bool { return !method.file.isTest })
+	m.uses[d.node] = [2][]declaration{functions, methods}
+	return functions, methods
+}
+
+// clockUsers are the functions that read the clock, or that open a real socket, whose users have timeouts.
+var clockUsers = map[string][]string{
+	"time":              {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"},
+	"context":           {"WithTimeout", "WithTimeoutCause", "WithDeadline", "WithDeadlineCause"},
+	"net":               {"Listen", "ListenTCP", "ListenUDP", "ListenPacket", "Dial", "DialTimeout"},
+	"net/http/httptest": {"NewServer", "NewTLSServer", "NewUnstartedServer"},
+}
+
+// observe notes in t what a declaration does.
+func (m *module) observe(t *Test, d declaration) {
+	seen, has := m.deeds[d.node]
+	if !has {
+		ast.Inspect(d.node, func(n ast.Node) bool {
+			from, name := d.file.imported(n)
+			switch {
+			case from == "testing/synctest" && name == "Test":
+				seen.Bubble = true
+			case slices.Contains(clockUsers[from], name) && d.file.isTest && seen.Clock == "":
+				seen.Clock = fmt.Sprintf("%s.%s at %s", from, name, m.fset.Position(n.Pos()))
+			case runsGo(n):
+				seen.GoTool = m.fset.Position(n.Pos()).String()
+			}
+			return true
+		})
+		m.deeds[d.node] = seen
+	}
+	t.Deeds = Deeds{t.Bubble || seen.Bubble, cmp.Or(t.Clock, seen.Clock), cmp.Or(t.GoTool, seen.GoTool)}
+}
+
+// runsGo reports a call with the word "go" and more arguments after it.
+func runsGo(n ast.Node) bool {
+	call, is := n.(*ast.CallExpr)
+	for i := 0; is && i < len(call.Args)-1; i++ {
+		if word, _ := stringOf(call.Args[i]); word == "go" {
+			return true
+		}
+	}
+	return false
+}
