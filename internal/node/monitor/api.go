@@ -16,7 +16,9 @@ import (
 // routes serves all that anyone who reaches the port may read. Nothing is worked out until it is asked for.
 func routes(op Operator) *http.ServeMux {
 	mux := http.NewServeMux()
-	get := func(path string, handle http.HandlerFunc) { mux.HandleFunc("GET "+path, handle) }
+	get := func(path string, handle http.HandlerFunc, parameters ...string) {
+		mux.HandleFunc("GET "+path, web.Takes(handle, parameters...))
+	}
 	mux.Handle("GET /", page.Handler())
 	get(statusPath, func(w http.ResponseWriter, _ *http.Request) { web.Reply(w, op.Observe().review().Status) })
 	get(overviewPath, func(w http.ResponseWriter, _ *http.Request) { web.Reply(w, op.Observe().overview()) })
@@ -32,7 +34,7 @@ func routes(op Operator) *http.ServeMux {
 		web.Reply(w, op.Observe().Tracker.Duties(mostDuties, func(d duty.Duty, _ tracker.Outcome) bool {
 			return inSlot(uint64(d.Slot)) && ofValidator(uint64(d.Validator))
 		}))
-	})
+	}, "slot", "validator")
 	get(canStopPath, func(w http.ResponseWriter, r *http.Request) {
 		absence, err := time.ParseDuration(r.URL.Query().Get("for"))
 		if err != nil || absence <= 0 {
@@ -43,7 +45,7 @@ func routes(op Operator) *http.ServeMux {
 		if err == nil { // otherwise the caller has gone
 			web.Reply(w, op.Observe().review().adviseOnStop(upcoming, absence))
 		}
-	})
+	}, "for")
 	get("/metrics", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", web.MetricsType)
 		op.Observe().writeMetrics(w)

@@ -185,3 +185,12 @@ func TestNodesThatOvertakeEachOtherHaltNothing(t *testing.T) {
 		t.Errorf("once both hang, the pool is told %v", halts)
 	}
 }
+
+func TestNoRouteIgnoresAParameter(t *testing.T) {
+	f := seated(t, 4)
+	for _, path := range []string{statusPath + "?", overviewPath + "?", dutiesPath + "?slot=1&", canStopPath + "?for=1s&", "/metrics?", healthPath + "?"} {
+		if code, text := f.get(path + "kind=block"); code != http.StatusBadRequest || !strings.Contains(text, `"kind"`) {
+			t.Errorf("%s: %d, %s", path, code, text)
+		}
+	}
+}

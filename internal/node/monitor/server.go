@@ -55,7 +55,7 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 	mux := routes(op)
 	mux.Handle("POST "+vouchPath, s.command(func(r *http.Request) (any, error) {
 		return nil, op.Vouch(r.Context(), r.URL.Query().Has(despiteSwitchQuery))
-	}))
+	}, despiteSwitchQuery))
 	mux.Handle("POST "+reloadPath, s.command(func(r *http.Request) (any, error) { return op.Reload(r.Context()) }))
 	mux.Handle("POST "+restartPath, s.command(func(r *http.Request) (any, error) { return nil, op.Restart(r.Context()) }))
 
@@ -74,8 +74,8 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) { (*s.handler.Load()).ServeHTTP(w, r) }
 
 // command serves a request that changes something, and so needs the token.
-func (s *Server) command(do func(*http.Request) (answer any, err error)) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
+func (s *Server) command(do func(*http.Request) (answer any, err error), parameters ...string) http.HandlerFunc {
+	return web.Takes(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1 {
 			http.Error(w, "wrong token", http.StatusUnauthorized)
 			return
@@ -87,7 +87,7 @@ func (s *Server) command(do func(*http.Request) (answer any, err error)) http.Ha
 		} else if answer != nil {
 			web.Reply(w, answer)
 		}
-	}
+	}, parameters...)
 }
 
 // unhurried is for a request that waits for other operators.

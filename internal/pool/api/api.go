@@ -42,6 +42,9 @@ var routes = map[string]route{
 	"GET /v1/delegations":        Config.listDelegations,
 }
 
+// parameters has those of each route that takes any.
+var parameters = map[string][]string{"GET /v1/jobs": {"state", "offset", "limit"}}
+
 // Limits are those of the service's port.
 var Limits = web.Limits{Strangers: 128, HeaderBytes: 64 << 10, BodyBytes: mostBodyBytes, Read: 10 * time.Second, Write: 30 * time.Second}
 
@@ -49,11 +52,14 @@ var Limits = web.Limits{Strangers: 128, HeaderBytes: 64 << 10, BodyBytes: mostBo
 func Handler(cfg Config, views http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", views)
-	mux.HandleFunc("GET /v1/openapi.json", func(w http.ResponseWriter, _ *http.Request) { replyText(w, description) })
+	mux.HandleFunc("GET /v1/openapi.json", web.Takes(func(w http.ResponseWriter, _ *http.Request) { replyText(w, description) }))
 	for pattern, answer := range routes {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Cache-Control", "no-store")
 			err := cfg.authorise(w, r)
+			if unread := web.CheckParameters(r, parameters[pattern]...); err == nil && unread != nil {
+				err = BadRequest.errorf("%v", unread)
+			}
 			if err == nil {
 				err = answer(cfg, w, r)
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
@@ -51,6 +52,7 @@ var operations = []operation{
 	{"GET /v1/validators", "listValidators", "List the validators, worst first", nil, dashboard.Validators{}, append([]parameter{
 		{"signing", watch.Safe, "only those in this state of signing"}, {"status", watch.Active, "only those with this status on the chain"},
 		{"cause", "", "only those that a finding with this cause counts"}, {"operator", 0, "only those of the operator with this id"},
+		{"customer", "", "only those that are this customer's now; if it is empty, those with none. A name that no validator has is refused"},
 		{"id", "", "an index, or the start of a public key"},
 	}, paging...), nil},
 	{"GET /v1/operators", "listOperators", "List the operators, worst first", nil, []watch.Operator{}, nil, nil},
@@ -107,7 +109,7 @@ func (o operation) describe(schemas *reference.Schemas) object {
 	switch none := []string{}; o.token() {
 	case "API":
 		described["security"] = []object{{"apiToken": none}}
-		for _, code := range append(o.problems, Unauthorized, ReadOnly, Failed) {
+		for _, code := range append(o.problems, BadRequest, Unauthorized, ReadOnly, Failed) {
 			respond(code.status(), Failure{})
 		}
 	case "either":
@@ -115,6 +117,8 @@ func (o operation) describe(schemas *reference.Schemas) object {
 		for _, status := range []int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusServiceUnavailable} {
 			respond(status, nil)
 		}
+	case "none":
+		respond(http.StatusBadRequest, nil)
 	}
 	return described
 }
@@ -145,7 +149,8 @@ func TestReferenceOfTheAPI(t *testing.T) {
 
 	p.Text("`splitkey pool serve` offers this API, which [openapi.json](../../internal/pool/api/openapi.json) describes for client generators. " +
 		"Give a token as `Authorization: Bearer TOKEN`. The *API* token is that of `--api-token-file`. " +
-		"*Either* also takes that of `--token-file`, and needs none without that flag.")
+		"*Either* also takes that of `--token-file`, and needs none without that flag. " +
+		"A parameter that a route does not take, or that is given twice, is refused with 400.")
 	var types []reflect.Type
 	name := func(zero any) (text string) {
 		t := reflect.TypeOf(zero)
@@ -198,4 +203,32 @@ func TestTheDescriptionHasEveryRouteAndNoOther(t *testing.T) {
 	if slices.Sort(described); !slices.Equal(served, described) {
 		t.Errorf("the service has\n%q\nand its description\n%q\nAdd the route to operations, and run `make docs`", served, described)
 	}
+}
+
+func TestEachRouteTakesJustTheParametersThatItDescribes(t *testing.T) {
+	withService(t, func(s *service) {
+		for _, o := range operations {
+			method, path, _ := strings.Cut(strings.Replace(o.pattern, "{id}", "1", 1), " ")
+			refusal := func(query string) string {
+				request, answer := httptest.NewRequestWithContext(t.Context(), method, "http://localhost"+path+"?"+query, nil), httptest.NewRecorder()
+				request.Header.Set("Authorization", "Bearer "+apiToken)
+				if s.handler.ServeHTTP(answer, request); answer.Code != http.StatusBadRequest {
+					return ""
+				}
+				return answer.Body.String()
+			}
+			takes := refusal("colour=red")
+			if !strings.Contains(takes, "colour") || refusal("a=%zz") == "" {
+				t.Errorf("%s ignores a parameter", o.pattern)
+			}
+			if _, list, _ := strings.Cut(takes, "takes "); len(o.query) > 0 && strings.Count(list, ",") != len(o.query)-1 {
+				t.Errorf("%s takes more than it describes: %s", o.pattern, takes)
+			}
+			for _, p := range o.query {
+				if got := refusal(p.name + "=&" + p.name + "="); !strings.Contains(got, "only once") {
+					t.Errorf("%s with %s twice: %q", o.pattern, p.name, got)
+				}
+			}
+		}
+	})
 }

@@ -90,8 +90,11 @@ type Book map[manifest.Digest]Entry
 func (b Book) Terms(validator manifest.Digest) []Term { return b[validator].Terms }
 
 // At returns a validator's customer in an epoch, or "".
-func (b Book) At(validator manifest.Digest, epoch duty.Epoch) string {
-	for _, term := range slices.Backward(b.Terms(validator)) {
+func (b Book) At(validator manifest.Digest, epoch duty.Epoch) string { return b[validator].At(epoch) }
+
+// At returns the customer of an epoch, or "".
+func (h History) At(epoch duty.Epoch) string {
+	for _, term := range slices.Backward(h.Terms) {
 		if term.From <= epoch {
 			return term.Name
 		}

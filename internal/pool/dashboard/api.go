@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
@@ -56,7 +58,11 @@ func (cfg Config) showHistory(w http.ResponseWriter, r *http.Request, _ *watch.R
 }
 
 func showValidators(w http.ResponseWriter, r *http.Request, report *watch.Report) error {
-	matches, err := matcher(r)
+	if report.CustomersProblem != "" && r.URL.Query().Has("customer") {
+		http.Error(w, "The customers cannot be read: "+report.CustomersProblem, http.StatusServiceUnavailable)
+		return nil
+	}
+	matches, err := matcher(r, report)
 	if err != nil {
 		return err
 	}
@@ -84,7 +90,7 @@ func showValidators(w http.ResponseWriter, r *http.Request, report *watch.Report
 }
 
 // matcher reads a request's filters, all of which a validator must pass.
-func matcher(r *http.Request) (func(*watch.Validator) bool, error) {
+func matcher(r *http.Request, report *watch.Report) (func(*watch.Validator) bool, error) {
 	signing, err := web.OneOf(r, "signing", watch.Signings)
 	if err != nil {
 		return nil, err
@@ -101,13 +107,20 @@ func matcher(r *http.Request) (func(*watch.Validator) bool, error) {
 	if err != nil {
 		return nil, err
 	}
+	byOperator := r.URL.Query().Get("operator") != ""
 	isOperator := func(m watch.Member) bool { return m.ID == cluster.OperatorID(operator) }
 	id := strings.ToLower(strings.TrimSpace(r.URL.Query().Get("id")))
+	customer, byCustomer := customers.Canonical(r.URL.Query().Get("customer")), r.URL.Query().Has("customer")
+	// An empty list for a mistyped name would read as good news.
+	if customer != "" && !slices.ContainsFunc(report.Validators, func(v watch.Validator) bool { return v.Customer == customer }) {
+		return nil, fmt.Errorf("no validator has the customer %.200q now", customer)
+	}
 	return func(v *watch.Validator) bool {
 		return (signing == "" || v.Signing == signing) &&
 			(status == "" || v.Status == status) &&
 			(cause == "" || slices.Contains(v.Causes, cause)) &&
-			(operator == 0 || slices.ContainsFunc(v.Members, isOperator)) &&
+			(!byOperator || slices.ContainsFunc(v.Members, isOperator)) &&
+			(!byCustomer || v.Customer == customer) &&
 			(id == "" || hasID(v, id))
 	}, nil
 }

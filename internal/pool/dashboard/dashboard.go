@@ -38,16 +38,15 @@ type Config struct {
 func Handler(cfg Config) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", web.Page(files))
-	for path, show := range map[string]view{
-		"/v1/pool":       showOverview,
-		"/v1/validators": showValidators,
-		"/v1/operators":  showOperators,
-		"/v1/history":    cfg.showHistory,
-		"/v1/accounts":   cfg.showAccounts,
-		"/metrics":       cfg.showMetrics,
-	} {
-		mux.Handle("GET "+path, cfg.serve(show))
+	get := func(path string, show view, parameters ...string) {
+		mux.Handle("GET "+path, web.Takes(cfg.serve(show), parameters...))
 	}
+	get("/v1/pool", showOverview)
+	get("/v1/validators", showValidators, "signing", "status", "cause", "operator", "customer", "id", "offset", "limit")
+	get("/v1/operators", showOperators)
+	get("/v1/history", cfg.showHistory, "epochs")
+	get("/v1/accounts", cfg.showAccounts, "epochs")
+	get("/metrics", cfg.showMetrics)
 	if cfg.Token == "" {
 		return web.OnlyForHosts(nil, "give `splitkey pool serve` a --token-file", mux)
 	}

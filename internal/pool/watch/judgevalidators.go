@@ -19,6 +19,7 @@ func (j *judge) lookUp() []*Account {
 		for i := part * atOnce; i < min(len(accounts), (part+1)*atOnce); i++ {
 			logged, v := &j.Roster.Validators[i], &j.report.Validators[i]
 			*v = Validator{PublicKey: logged.PublicKey, Generation: logged.Generation, FromEpoch: logged.FromEpoch}
+			v.Customer = j.Roster.customerAt(v.PublicKey, j.epoch)
 			if accounts[i] = j.Registry.Accounts[v.PublicKey]; accounts[i] != nil && j.report.Votes != nil {
 				v.Vote = j.Earnings.Votes[accounts[i].Index]
 			}

@@ -22,6 +22,8 @@ type Report struct {
 	Validators []Validator `json:"validators"` // worst first
 	// Departed are the validators that were stopped or freed. No other part of the report counts them.
 	Departed []report.Departed `json:"departed,omitempty"`
+	// CustomersProblem says why no validator names its customer.
+	CustomersProblem string `json:"customers_problem,omitempty"`
 }
 
 // Overview is the part of a Report that does not list every validator and operator.
@@ -105,6 +107,7 @@ var Statuses = []Status{Active, Exiting, Pending, DepositQueued, NotDeposited, E
 type Validator struct {
 	PublicKey  tbls.PublicKey       `json:"pubkey"`
 	Index      *duty.ValidatorIndex `json:"index,omitempty"`
+	Customer   string               `json:"customer,omitempty"` // in the present epoch
 	Status     Status               `json:"status"`
 	Gwei       *uint64              `json:"balance_gwei,omitempty"`
 	Vote       Vote                 `json:"vote,omitempty"` // in the report's VotesEpoch

@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/requests"
@@ -29,6 +30,9 @@ type Roster struct {
 	Shared    []placement.SharedCause
 
 	StoreProblem string // why the pool's store cannot be read
+
+	CustomersProblem string // why the customers cannot be read
+	customers        map[tbls.PublicKey]customers.History
 
 	Staking        []requests.Validator
 	StakingProblem string // why the folder's leanXMSS keys cannot be read
@@ -67,6 +71,9 @@ func RosterOf(p *coordinator.Pool, look coordinator.Look) (*Roster, error) {
 	if r.Staking, err = look.Staking(summary); err != nil {
 		r.StakingProblem = err.Error()
 	}
+	if r.customers, err = customersByKey(look); err != nil {
+		r.CustomersProblem = err.Error()
+	}
 	r.izarKeys = findIzarKeys(r.Staking)
 	rule, err := autoreplace.Assess(look)
 	if err != nil {
@@ -79,6 +86,26 @@ func RosterOf(p *coordinator.Pool, look coordinator.Look) (*Roster, error) {
 		r.StoreProblem = unread.Error()
 	}
 	return r, err
+}
+
+func customersByKey(look coordinator.Look) (map[tbls.PublicKey]customers.History, error) {
+	book, err := look.Customers()
+	if err != nil || len(book) == 0 {
+		return nil, err
+	}
+	byKey := make(map[tbls.PublicKey]customers.History, len(book))
+	for v := range look.State().Validators() {
+		byKey[v.PublicKey] = book[v.ValidatorID].History
+	}
+	return byKey, nil
+}
+
+// customerAt takes a nil epoch for the time before genesis.
+func (r *Roster) customerAt(key tbls.PublicKey, epoch *duty.Epoch) string {
+	if epoch == nil {
+		return r.customers[key].At(0)
+	}
+	return r.customers[key].At(*epoch)
 }
 
 // findSeats returns the seats of each member.
