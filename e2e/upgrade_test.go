@@ -33,6 +33,7 @@ var (
 		{"core/wire/coder.go", `return f, sent, nil`, "return fromVersion11(f), sent, nil"},
 	}
 	speakVersion11 = []edit{
+		{"node/operator/links.go", `import \(`, "$0\n\"github.com/splitkey/splitkey/internal/core/wire\""},
 		{"node/operator/links.go", `l\.Links\.Send\(p2p\.ID\(to\), frame\)`,
 			"if l.VersionOf(p2p.ID(to)) < 12 { frame = wire.InVersion11(frame) }; $0"},
 	}

@@ -1,6 +1,6 @@
 # M151: A half-upgraded committee misses its vote on a payload that is late or withheld
 
-**Status.** Fixed for 4 members, and for 7 in all but one order, while none is faulty. The rest is open, and listed under the [known issues](../../docs/limits.md#known-issues). It ends with the upgrade.
+**Status.** Closed on 2027-01-10: no duty runs beside a member on v0.2.0 any more. The fix below, its tests and its planted bug are deleted.
 
 **How it showed.** Two members of four run `943b0e31`, and the payload never comes. They vote at 6 s and give up at 9 s. The other two sign from 9 s on. Nothing is slashable.
 

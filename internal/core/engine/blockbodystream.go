@@ -40,7 +40,7 @@ type stream struct {
 	received int  // of those, the ones that have receipts
 	padded   int  // bytes
 	clogged  bool // the latest piece met a long queue, which more padding would leave in the block body's way
-	willing  bool // the member has answered a padding. The release before does not, and has no budget for every member's block body
+	willing  bool // the member has answered a padding
 
 	underWay int       // bytes with no receipt
 	window   int       // how many may be under way

@@ -126,23 +126,29 @@ func TestAValueThatWasInvalidCountsOnceOurNodeAgreesWithIt(t *testing.T) {
 // The block comes a moment before the wait ends, so the first votes for it cross the others' votes for its parent.
 func TestTheBlockIsNamedIfFPlusOneMembersHaveItWhenTheWaitEnds(t *testing.T) {
 	t.Run("with sightings", func(t *testing.T) { expectTheBlockOfFPlusOne(t, false) })
-	t.Run("beside the earlier program", func(t *testing.T) { expectTheBlockOfFPlusOne(t, true) })
+	t.Run("with none", func(t *testing.T) { expectTheBlockOfFPlusOne(t, true) })
 }
 
-func expectTheBlockOfFPlusOne(t *testing.T, predatesMarks bool) {
+func expectTheBlockOfFPlusOne(t *testing.T, unsighted bool) {
 	for _, size := range []int{4, 7} {
 		f := size / 3
 		for haveIt, behind := range map[int]duty.Slot{f: 1, f + 1: 0} {
 			t.Run(fmt.Sprint(haveIt, " of ", size), func(t *testing.T) {
 				n := newChainNetwork(t, size)
 				for id, m := range n.members {
-					m.lag, m.predatesMarks = 100*time.Millisecond, predatesMarks
+					m.lag = 100 * time.Millisecond
 					m.blockLag = n.attestationWait + step
 					if int(id) <= haveIt {
 						m.blockLag = n.attestationWait - step
 					}
 				}
 				n.members[1].lag *= 2 // so that a leader has a quorum of reports before it has this member's
+				n.tamper = func(_, _ cluster.OperatorID, f wire.Frame) wire.Frame {
+					if vote, ok := f.(*wire.Consensus); ok && unsighted {
+						vote.Marked, vote.Sightings = false, nil
+					}
+					return f
+				}
 				n.expectHeads(slotsPerEpoch+1, behind)
 			})
 		}

@@ -17,7 +17,7 @@ import (
 func (n *network) marksIn(s duty.Slot) (marked bool) {
 	n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
 		vote, votes := f.(*wire.Consensus)
-		marked = marked || votes && vote.Marked && vote.Instance.Slot == s && !n.members[from].predatesMarks
+		marked = marked || votes && vote.Marked && vote.Instance.Slot == s
 		return f
 	}
 	n.runTo(s+1, -step)
@@ -59,14 +59,13 @@ func TestMembersMarkOnlyABlockThatFPlusOneOfThemHaveEarly(t *testing.T) {
 		arrange func(*network)
 		marks   bool
 	}{
-		"all is well":                      {func(*network) {}, true},
-		"a block comes late":               {all(func(m *member) { m.blockLag = 1900 * time.Millisecond }), false},
-		"the nodes' answers are stale":     {all(func(m *member) { m.seeHead(1) }), false},
-		"a member has the earlier program": {func(n *network) { n.members[4].predatesMarks = true }, false},
-		"that member is dead":              {func(n *network) { n.members[4].predatesMarks = true; n.kill(4) }, true},
-		"f nodes lag":                      {func(n *network) { n.members[4].blockLag = 3 * time.Second }, true},
-		"f+1 nodes lag":                    {func(n *network) { n.members[3].blockLag, n.members[4].blockLag = 3*time.Second, 3*time.Second }, true},
-		"2f+1 nodes stand still":           {all(func(m *member) { m.headless = m.Self != 1 }), false},
+		"all is well":                  {func(*network) {}, true},
+		"a block comes late":           {all(func(m *member) { m.blockLag = 1900 * time.Millisecond }), false},
+		"the nodes' answers are stale": {all(func(m *member) { m.seeHead(1) }), false},
+		"a member is dead":             {func(n *network) { n.kill(4) }, true},
+		"f nodes lag":                  {func(n *network) { n.members[4].blockLag = 3 * time.Second }, true},
+		"f+1 nodes lag":                {func(n *network) { n.members[3].blockLag, n.members[4].blockLag = 3*time.Second, 3*time.Second }, true},
+		"2f+1 nodes stand still":       {all(func(m *member) { m.headless = m.Self != 1 }), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newChainNetwork(t, 4)

@@ -65,25 +65,24 @@ type network struct {
 
 type member struct {
 	*engine.Engine
-	process       *process
-	disk          *memdisk.Disk
-	signer        *slashing.Signer
-	offset        time.Duration
-	lag           time.Duration // of all that it sends
-	paused        bool
-	predatesMarks bool               // its links say so
-	headless      bool               // its beacon node announces no block
-	blockLag      time.Duration      // how late its beacon node announces each block
-	spareAhead    duty.Slot          // the clock of a second beacon node, which has blocks as early
-	nodeOffset    time.Duration      // of its beacon node's clock
-	syncing       bool               // its beacon node is not in sync
-	nodeDown      bool               // its beacon node answers nothing
-	builtOn       map[duty.Root]bool // whether its beacon node's chain builds on each past block's payload
-	answer        func(duty.Attestation) duty.Attestation
-	released      map[duty.Slot]bool
-	announced     duty.Slot
-	notices       string
-	duties        *tracker.Tracker
+	process    *process
+	disk       *memdisk.Disk
+	signer     *slashing.Signer
+	offset     time.Duration
+	lag        time.Duration // of all that it sends
+	paused     bool
+	headless   bool               // its beacon node announces no block
+	blockLag   time.Duration      // how late its beacon node announces each block
+	spareAhead duty.Slot          // the clock of a second beacon node, which has blocks as early
+	nodeOffset time.Duration      // of its beacon node's clock
+	syncing    bool               // its beacon node is not in sync
+	nodeDown   bool               // its beacon node answers nothing
+	builtOn    map[duty.Root]bool // whether its beacon node's chain builds on each past block's payload
+	answer     func(duty.Attestation) duty.Attestation
+	released   map[duty.Slot]bool
+	announced  duty.Slot
+	notices    string
+	duties     *tracker.Tracker
 }
 
 // newNetwork starts operators 1 to size. If there are successors, each validator has a second sharing among them.

@@ -296,9 +296,4 @@ func (p *process) checkStart(start recovery.Start) {
 	p.After(0, func() { p.driver.HearView(dealer.View(p.network.keys.Cluster, p.shares.Record.ID, start)) })
 }
 
-func (p *process) PredatesMarks(peer cluster.OperatorID) bool {
-	m := p.network.members[peer]
-	return m != nil && m.predatesMarks
-}
-
 func (p *process) Soon(do func()) { do() }

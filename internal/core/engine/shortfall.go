@@ -89,8 +89,8 @@ func (a *agreement) firstLeaders(rounds int) (leaders placeSet) {
 }
 
 // waitIsVain reports whether each of the first f+1 leaders has declared a shortfall, or has been silent since before the slot.
-// It also wants a quorum's shortfalls, ours among them. Members of the release before declare none, and wait for the last
-// call. They follow only the votes of f+1 others.
+// It also wants a quorum's shortfalls, ours among them. A member that declares none waits for the last call,
+// and follows only the votes of f+1 others.
 func (a *agreement) waitIsVain() bool {
 	alive := a.heardInSlot() | a.proposalTimer.heardEarly
 	hopeful := a.firstLeaders(a.voters.F()+1) & alive &^ a.blockBody.short

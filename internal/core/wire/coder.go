@@ -34,10 +34,6 @@ func Decode(b []byte) (f Frame, sent time.Time, err error) {
 	return f, sent, nil
 }
 
-// IsRetired reports whether a frame has a tag of version 9 that no later version has. An honest peer of version 10 can
-// send those: it writes in version 9 whatever it queues for us while it has no link.
-func IsRetired(b []byte) bool { return len(b) > 0 && (b[0] == 2 || b[0] == 6 || b[0] == 8) }
-
 // InstanceOfPartials returns the instance of a frame of partials, and reads no more of it. Other frames have none.
 func InstanceOfPartials(b []byte) (id Instance, found bool) {
 	if len(b) == 0 || b[0] != tagPartials && b[0] != tagLeafPartials {

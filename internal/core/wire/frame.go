@@ -43,23 +43,21 @@ import (
 //   - 21, reports: the sender's latest epoch; the source that its node names for that epoch, or 0; list of a subject, the
 //     lowest source, whether there is a plan (0 or 1), and if so the plan's slot and source.
 //   - 22, confirmations: as 7.
-//   - 23, padding, from version 11: instance; an index, from 2,048; any bytes as a blob.
-//   - 24, shortfall, from version 11: instance.
-//   - 25, marked first vote, from version 11: as 27.
-//   - 26, second or waiver, from version 11: as 1, with the type 6 or 7.
-//   - 27, first vote or proposal with sightings, from version 11: as 1; list of a signer's place and a signature (64). A
-//     peer of version 10, or with no link, gets it under tag 1, without that list.
+//   - 23, padding: instance; an index, from 2,048; any bytes as a blob.
+//   - 24, shortfall: instance.
+//   - 25, marked first vote: as 27.
+//   - 26, second or waiver: as 1, with the type 6 or 7.
+//   - 27, first vote or proposal with sightings: as 1; list of a signer's place and a signature (64).
 //   - 40, coin shares, under Izar: instance; the signing root (32); list of a validator index, a leaf and a share (20).
 //     With an empty list, it is a sign of life as a proposal begins.
 //   - 41, leanXMSS partials: instance; the message as a blob; list of a validator index, the leaf, the signing root (32),
 //     the randomizer (20) and the partial as a blob.
 //   - 42, request for words on leaves: the first slot whose word is of use. v0.3.0 drops it as malformed.
 //   - 43, word on leaves: subject; the sender's slot; list of the leaves that it has, and has not used.
-//   - 2, 6, 8, retired: dropped with no warning, since the release before writes them for a peer that has no link yet.
 //   - 0x80, key manager: no clock, and one `key manager message` record.
 //   - 0x81, the old log, from a peer of version 10: dropped.
 //   - 0x82, profile: no clock, and one `profile` record.
-//   - 0x83, the view of a start, from version 11: no clock, and one `start view` record.
+//   - 0x83, the view of a start: no clock, and one `start view` record.
 //   - 0x8a, address book: no clock, and one `address book page` record.
 
 const (

@@ -210,6 +210,4 @@ func (p *process) checkStart(start recovery.Start) {
 	p.After(0, func() { p.driver.HearView(dealer.View(p.network.keys.Cluster, p.node.id, start)) })
 }
 
-func (*process) PredatesMarks(cluster.OperatorID) bool { return false }
-
 func (p *process) Soon(do func()) { do() }
