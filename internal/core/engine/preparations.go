@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -27,6 +29,14 @@ func (e *Engine) preparations(s duty.Slot) (agenda []duty.Duty) {
 		}
 	}
 	return agenda
+}
+
+// notePromise keeps whom a proposal's first preferences pay, since its block may still pay that address.
+func (e *Engine) notePromise(m duty.Message) {
+	if p, prefers := m.(duty.ProposerPreferences); prefers {
+		proposal := turn{p.ProposalSlot, p.Validator}
+		e.promised[proposal] = cmp.Or(e.promised[proposal], p.FeeRecipient)
+	}
 }
 
 // listedBuilders returns the builders that the policy of a duty has us ask.

@@ -175,6 +175,7 @@ func (e *Engine) doPeriodicJobs() {
 		return d.Slot < number || d.Slot > number+duty.SelectionLead
 	})
 	maps.DeleteFunc(e.auths, func(t builderTurn, _ duty.AskedBuilder) bool { return t.slot <= number })
+	maps.DeleteFunc(e.promised, func(t turn, _ duty.Address) bool { return t.slot <= number })
 	e.compareClocks()
 }
 

@@ -165,11 +165,11 @@ func (o *BidOutline) checkPayment(v View) error {
 	case !o.SelfBuilt() && o.claimedGwei() < v.MinBidGwei:
 		return fmt.Errorf("the bid of %d Gwei is under the pool's least bid, %d", o.claimedGwei(), v.MinBidGwei)
 	case !o.SelfBuilt():
-		return differs("fee recipient", Address(o.bid.FeeRecipient), v.FeeRecipient)
+		return v.checkPaid("fee recipient", Address(o.bid.FeeRecipient))
 	case o.bid.Value != 0:
 		return errors.New("the block is self-built, and its bid has a value")
 	case o.bidIsSigned():
 		return errors.New("the block is self-built, and its bid is signed")
 	}
-	return differs("payload's fee recipient", o.fields.Payload.FeeRecipient, v.FeeRecipient)
+	return v.checkPaid("payload's fee recipient", o.fields.Payload.FeeRecipient)
 }

@@ -195,6 +195,7 @@ type Query struct {
 	// For a proposal only.
 	Proposer     ValidatorIndex
 	FeeRecipient Address
+	Promised     Address // the fee recipient of the first preferences that we signed for the slot, or zero
 	RandaoReveal tbls.Signature
 	Graffiti     Graffiti
 	Builder      bool            // a builder's block or bid will do

@@ -122,7 +122,7 @@ func (e *Envelope) Spec() (*gloas.ExecutionPayloadEnvelope, []deneb.KZGProof, []
 func (e *Envelope) Fits(v View) error {
 	return cmp.Or(
 		differs("slot", e.digest.Slot, v.Slot),
-		differs("fee recipient", Address(e.parts.common.Payload.FeeRecipient), v.FeeRecipient),
+		v.checkPaid("fee recipient", Address(e.parts.common.Payload.FeeRecipient)),
 	)
 }
 

@@ -74,6 +74,15 @@ func (p ProposerPreferences) Check(c *Chain, d Duty) error {
 	)
 }
 
+// checkPaid returns why a block may not pay an address. Nodes and builders keep a slot's first preferences, which are
+// signed an epoch ahead. If we have learnt of another policy since, no block for its recipient is to be had.
+func (q Query) checkPaid(what string, paid Address) error {
+	if paid == q.Promised && paid != (Address{}) {
+		return nil
+	}
+	return differs(what, paid, q.FeeRecipient)
+}
+
 func parseProposerPreferences(b []byte) (Message, error) {
 	var p ProposerPreferences
 	n, err := binary.Decode(b, binary.LittleEndian, &p)
