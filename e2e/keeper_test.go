@@ -35,8 +35,28 @@ events:
 	if report := r.held(); report.LandedPossible != report.Possible {
 		t.Errorf("%d of %d possible duties landed", report.LandedPossible, report.Possible)
 	}
-	if log := r.log(1); strings.Count(log, "(keeper)") < 2 || !strings.Contains(log, "(tpm)") {
-		t.Errorf("want two starts that the keeper proves, and one that the TPM does:\n%s", log)
+	if log := r.log(1); strings.Count(log, "(tpm)") < 3 {
+		t.Errorf("want three starts that the TPM proves:\n%s", log)
+	}
+}
+
+// With no TPM, that holds for absences that begin in an epoch's last two seconds.
+func TestKeepersAloneProveTheStartsOfAWholeCommittee(t *testing.T) {
+	t.Parallel()
+	r := committee(t, `
+validators: 8
+slots: 16
+events:
+  - {at: 0, do: no_finality}
+  - {at: 3.5, for: 1, who: all, do: kill, only: worker}
+  - {at: 7.5, for: 2, who: all, do: pause, only: worker}
+`)
+	r.await("operators/1/keeper-pid")
+	if report := r.held(); report.LandedPossible != report.Possible {
+		t.Errorf("%d of %d possible duties landed", report.LandedPossible, report.Possible)
+	}
+	if log := r.log(1); strings.Count(log, "(keeper)") < 2 {
+		t.Errorf("want two starts that the keeper proves:\n%s", log)
 	}
 }
 

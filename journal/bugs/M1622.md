@@ -1,6 +1,6 @@
 # M1622: beside a member on v0.3.0, a moved operator signs no vote for 90 seconds
 
-**Status.** Open. It is listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Gone with [the wait itself](../decisions/absence.md), and so is its test. An operator on v0.3.1 keeps it.
 
 **Found by.** An outside tester, on real processes, with the script moves-beside-an-old-member-stop-votes.
 

@@ -1,6 +1,6 @@
 # M1853: a member that has slept through a move dates it from its own return
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Gone with [the wait itself](../decisions/absence.md), and so is its test. An operator on v0.3.1 keeps it.
 
 **Found by.** An outside tester, as what the fix of [M1722](M1722.md) leaves. Case: reboot-after-a-member-is-back-counts-as-a-move.
 

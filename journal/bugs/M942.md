@@ -1,6 +1,6 @@
 # M942: an unproven start beside a dead member, while a justified switch is due, stops the key until its handover
 
-**Status.** Fixed for a start that the keeper proves. Open for any other, for which no rule is both safe and a whole cure.
+**Status.** Fixed for a start that the keeper proves, after [no absence of over two seconds](../decisions/absence.md). Open for any other, for which no rule is both safe and a whole cure.
 
 **Found by.** A reading of the journal, which had it as an accepted cost.
 
@@ -15,4 +15,4 @@ A smaller margin before the epoch's end would only move the moment.
 **What could narrow it** is the new members' word, where the dead member has no new seat, as in the marked test. 2f + 1 of them, each running since before the switch was due, would say during an epoch that they have never voted, and will not in this one. The former members would then sign in that epoch.
 That alone can slash. A certificate may exist all the same, and a later vote over its watermark can surround theirs. So each new member must also take their source as its lowest. That adds a step to every epoch of such a move, and joins the proofs of two generations. It was neither modelled nor built.
 
-**Test.** `TestAWorkerThatIsBackLateAtAHandoverCostsNoEpoch` passes. `TestALateRestartAtAHandoverCostsNoEpoch` is expected to fail.
+**Test.** `TestAWorkerThatIsBackLateAtAHandoverCostsNoEpoch` and `TestALateRestartAtAHandoverCostsNoEpoch` are expected to fail.

@@ -1,6 +1,6 @@
 # S578: the keeper proves a start after a short-lived copy that its linked peers have not met
 
-**Status.** Narrowed three times more, and open. It is listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed by [another design](../decisions/absence.md), which assumes that no copy starts within two seconds of an absence. `TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet` passes. The rest of this file is about v0.3.1, which keeps the bug.
 
 **Found by.** The developer who fixed [S577](S577.md).
 

@@ -41,6 +41,7 @@ func TestTheRulesHold(t *testing.T) {
 		"plans that move":          {epochs: 2, sources: 1, slots: 2, moves: true, vouches: true},
 		"moves, a slot apart":      {epochs: 2, sources: 1, slots: 3, lag: 1, moves: true, bare: 3},
 		"a member that fails over": {epochs: 2, sources: 1, slots: 2, failovers: true, tpm: true, bare: 2},
+		"failovers with no TPM":    {epochs: 2, sources: 1, slots: 2, failovers: true, bare: 2},
 	} {
 		search(t, name, r, safe)
 	}
@@ -50,6 +51,8 @@ func TestTheRulesHold(t *testing.T) {
 	for name, r := range map[string]rules{
 		"two epochs of two slots":     {slots: 2, vouches: true, generations: true},
 		"a failover, in two epochs":   {failovers: true, tpm: true, plain: 2},
+		"failovers, a slot apart":     {epochs: 2, sources: 1, slots: 2, lag: 1, failovers: true, bare: 2},
+		"failovers, two epochs":       {failovers: true, plain: 2},
 		"three epochs":                {epochs: 4, sources: 3},
 		"limits, vouches":             {handover: true, vouches: true, generations: true},
 		"all with TPMs":               {tpm: true},
@@ -72,6 +75,7 @@ func TestEachWeakeningSlashesAndEachGoalIsReached(t *testing.T) {
 			oneEpoch(diskFirst, 2), oneEpoch(ownsDoubt, 0), oneEpoch(noStartSlot, 0),
 			moving(movesEarly, 0), moving(movesAtOnce, 1), moving(movesConfirmed, 0), moving(movesFound, 0),
 			{flaw: outlivesWorker, epochs: 2, sources: 1, slots: 2, failovers: true, bare: 2},
+			{flaw: awayBesideTPM, epochs: 2, sources: 1, slots: 2, failovers: true, tpm: true, bare: 2},
 			{flaw: twinKeepsTPM, epochs: 2, sources: 1, slots: 2, failovers: true, tpm: true, bare: 2},
 		},
 		surroundVote: {

@@ -18,7 +18,8 @@ const (
 	skipTPM        flaw = "the TPM keeps an older stamp"
 	noPin          flaw = "a member plans away from its TPM"
 	ownGeneration  flaw = "a plan of another generation counts as none"
-	outlivesWorker flaw = "the stamp outlives a worker that was given up"
+	outlivesWorker flaw = "the stamp of an absent worker proves a start in any epoch"
+	awayBesideTPM  flaw = "after an absence the keeper's stamp counts beside a TPM's"
 	twinKeepsTPM   flaw = "the TPM takes a stamp from before a twin"
 	movesEarly     flaw = "a plan moves before its slot is past"
 	movesAtOnce    flaw = "a plan moves while a slower member can be in its slot"
@@ -61,7 +62,8 @@ func (r *rules) lowestFor(x image) int8 {
 // keeping is a member's part in the keeper's rules.
 type keeping struct {
 	kept    [2]image // by place
-	saved   image    // for the controls: the stamp in a snapshot, in the first keeper, or on the other machine
+	saved   image    // the stamp in the other keeper. For the controls also one in a snapshot, or on the other machine
+	held    int8     // the last start epoch that the other keeper's stamp proves
 	adopted uint32   // by epoch and source, the plans that any image has adopted. The stamp does not cover these
 	keeps   bool     // this member has a keeper
 	plain   bool     // as in rules
@@ -130,23 +132,29 @@ func (r *rules) keeperSteps(m *member, c int8, try attempt) {
 	}
 }
 
-// failoverSteps start a copy of the folder on the same machine, while the first keeper lives on. That keeper's worker
-// hangs, is missing, or runs idle as a twin. By the rules it forgets its stamp, so only the controls save one.
+// failoverSteps pass the member from one living keeper to another, on one machine, any number of times. The last one's
+// worker hangs, is missing, or runs idle as a twin. The next starts no sooner than two seconds into that absence, so its start
+// epoch is the latest that the last one can hold.
 func (r *rules) failoverSteps(m *member, c int8, try attempt) {
-	oneOf(m.in[c/r.slots%2].written, func(p plan) {
-		try("starts as a copy, beside its first keeper", p, func(n *member) {
-			if r.flaw == outlivesWorker || r.flaw == twinKeepsTPM {
-				n.saved = n.kept[inKeeper]
-			}
+	e := c / r.slots
+	oneOf(m.in[e%2].written, func(p plan) {
+		try("starts under its other keeper", p, func(n *member) {
 			r.start(n, c, p)
-			n.kept[inKeeper] = image{}
+			n.kept[inKeeper], n.saved, n.held = n.saved, n.kept[inKeeper], e
+			if e > m.held && r.flaw != outlivesWorker || r.flaw == twinKeepsTPM {
+				n.kept[inKeeper] = image{}
+			}
+			if m.kept[inTPM].epoch != 0 && r.flaw != awayBesideTPM && r.flaw != twinKeepsTPM {
+				n.saved, n.held = image{}, 0
+			}
 		})
 	})
-	if r.flaw != twinKeepsTPM {
-		try("starts under its first keeper", none, func(n *member) { r.start(n, c, none); n.kept[inKeeper] = n.saved })
-	}
 	if r.tpm {
-		try("has its idle twin stop", none, func(n *member) { n.kept[inTPM] = n.saved })
+		try("has its TPM blanked, or its idle twin stop", none, func(n *member) {
+			if n.kept[inTPM] = (image{}); r.flaw == twinKeepsTPM {
+				n.kept[inTPM] = n.saved
+			}
+		})
 	}
 }
 
@@ -208,6 +216,9 @@ func (r *rules) provenStarts(m *member, c int8, disk image, try attempt) {
 // tidyKeeping forgets what cannot give a later start a lower source, or another epoch.
 func (r *rules) tidyKeeping(m *member) {
 	now := m.acted / r.slots
+	if r.failovers && r.flaw != twinKeepsTPM && r.flaw != outlivesWorker && m.held < now {
+		m.saved, m.held = image{}, 0
+	}
 	// An adoption that is forgotten here can be made again in its own epoch, should a later image need it.
 	useful := ^uint32(0) << (4 * (now + 1))
 	for _, x := range []*image{&m.kept[inKeeper], &m.kept[inTPM], &m.saved} {

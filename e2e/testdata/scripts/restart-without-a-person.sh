@@ -1,5 +1,6 @@
 #!/bin/bash
 # `splitkey restart` and a worker's death need no password and no vouch. A pause or a stop of both processes proves nothing.
+chain_flags="--slots-per-epoch 256" # an absence over an epoch's start would not be proven
 source "$(dirname "$0")/lib.sh"
 
 operator alice

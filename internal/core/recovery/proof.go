@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"math"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -15,17 +16,29 @@ type Proof struct {
 	Keeper, TPM  Match
 	// Revoked comes with the keeper's stamp. Only a plan for a later epoch shows a pass of the start check.
 	Revoked duty.Epoch
-	// Withdrawn takes back an earlier proof of the same start.
-	Withdrawn bool
 }
 
 // Match says whether one place has a stamp of just the plans in the store.
 type Match struct {
 	Matches bool
 	Doubt   duty.Epoch // no plan for a later epoch is missing from the store
+	// Away says that a copy of the operator may have run. The match then counts only for a start epoch up to Held.
+	Away bool
+	Held duty.Epoch
 }
 
-// AllRevoked is Proof.Revoked for a stamp that says nothing of passes, such as one of v0.3.0.
+// CopyDelay is how long an operator counts as running after its worker has died, or was due to wake.
+// It is assumed that nobody starts a copy of it so soon.
+const CopyDelay = 2 * time.Second
+
+// HeldEpoch returns the earliest start epoch that a copy can have, if this process runs no longer. No copy owns that epoch.
+// Our clock's skew needs no margin, since each start is placed LargestSkew later than it truly is.
+func (c *Clock) HeldEpoch(chain *duty.Chain) duty.Epoch {
+	slot, _ := chain.SlotAt(c.earliest().Add(CopyDelay))
+	return chain.EpochOf(slot)
+}
+
+// AllRevoked is Proof.Revoked for a stamp that says nothing of passes, as after an absence, in which a copy may have handed over.
 const AllRevoked duty.Epoch = math.MaxUint64
 
 // What has proven a start.
@@ -36,12 +49,7 @@ const (
 
 // HearProof takes the answer for which Config.AwaitsProofs has each start wait. It ignores one for an earlier start.
 func (m *Machine) HearProof(proof Proof) {
-	switch {
-	case proof.Start != m.Clock.Starts():
-	case proof.Withdrawn:
-		m.Clock.Restart()
-		m.start("a peer shows that a copy of this operator has run")
-	case !m.since.placed:
+	if proof.Start == m.Clock.Starts() && !m.since.placed {
 		m.since.proof = &proof
 		m.keepTime()
 	}
@@ -57,22 +65,25 @@ func (m *Machine) doubtEpoch(startEpoch duty.Epoch) (doubt duty.Epoch, provenBy 
 	if proof.TPM.Matches && proof.TPM.Doubt <= doubt {
 		doubt, provenBy = proof.TPM.Doubt, ByTPM
 	}
-	if m.keeperMatches() && proof.Keeper.Doubt <= doubt {
+	if m.keeperMatches(startEpoch) && proof.Keeper.Doubt <= doubt {
 		doubt, provenBy = proof.Keeper.Doubt, ByKeeper
 	}
 	return doubt, provenBy
 }
 
 // keeperMatches heeds a node's veto that comes after the keeper's answer: the keeper is then part of a resumed snapshot.
-func (m *Machine) keeperMatches() bool {
+func (m *Machine) keeperMatches(startEpoch duty.Epoch) bool {
 	proof := m.since.proof
-	return proof != nil && proof.Keeper.Matches && proof.Signs == m.Clock.Signs()
+	if proof == nil || proof.Keeper.Away && startEpoch > proof.Keeper.Held {
+		return false
+	}
+	return proof.Keeper.Matches && proof.Signs == m.Clock.Signs()
 }
 
 // keepPasses carries the passes of the start check over a start that the keeper proves, and revokes them at any other.
 func (m *Machine) keepPasses() {
 	s := &m.since
-	if !m.keeperMatches() {
+	if !m.keeperMatches(s.startEpoch) {
 		m.Guard.RevokePasses(s.startEpoch)
 		return
 	}

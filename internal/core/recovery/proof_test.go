@@ -138,3 +138,16 @@ func TestAVetoVoidsTheKeepersProofButNotTheTPMs(t *testing.T) {
 		expect(t, "proven by", o.State().ProvenBy, want)
 	}
 }
+
+func TestAfterAnAbsenceTheKeeperProvesNoEpochThatACopyCanOwn(t *testing.T) {
+	for held, want := range map[duty.Epoch]string{4: recovery.ByKeeper, 3: ""} {
+		o := owner(t, 30)
+		o.plans(35, 2)
+		o.now = o.chain.Start(43).Add(midSlot)
+		o.restartAndWait()
+		proof := o.keepersProof(1)
+		proof.Keeper.Away, proof.Keeper.Held, proof.Revoked = true, held, recovery.AllRevoked
+		o.do(func() { o.HearProof(proof) })
+		expect(t, "proven by", o.State().ProvenBy, want)
+	}
+}

@@ -18,9 +18,6 @@ func (g *Guard) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) er
 	if !limit.Covers(signed) {
 		return fmt.Errorf("%w: our slashing store has %+v", ErrLimitTooLow, signed)
 	}
-	if err := g.store.checkNoCopy(v); err != nil {
-		return err
-	}
 	// A member whose vault lacks the key hands it over on this check alone.
 	g.RevokePasses(max(limit.Target, 1) - 1)
 	return nil

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -18,10 +17,6 @@ type Stamper interface {
 	Stamp(digest PlanDigest, standsStill bool) error
 	// MayPlan reports whether Stamp can be expected to succeed. It must not wait.
 	MayPlan() bool
-	// MayPlanWith reports whether our start's proof holds for a committee's keys. It must not wait.
-	MayPlanWith(members []cluster.OperatorID) bool
-	// MayVoteWith reports whether an earlier keeper would learn that we have voted or handed over. It must not wait.
-	MayVoteWith(members []cluster.OperatorID) bool
 	// Revoke says that no plan up to an epoch shows a pass of the start check to a later start. It must not wait.
 	Revoke(through duty.Epoch)
 }
@@ -68,11 +63,11 @@ func (s *Store) StampWith(stamper Stamper, key [32]byte) PlanDigest {
 }
 
 // stagePlan stages an entry with a plan of our own, unless that plan could not be stamped.
-func (s *Store) stagePlan(e entry, members []cluster.OperatorID, standsStill bool) bool {
+func (s *Store) stagePlan(e entry, standsStill bool) bool {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	if s.stamping.stamper != nil {
-		if !s.stamping.stamper.MayPlan() || !s.stamping.stamper.MayPlanWith(members) {
+		if !s.stamping.stamper.MayPlan() {
 			return false
 		}
 		old := s.table.find(e.validator)
@@ -89,16 +84,6 @@ func (g *Guard) CanStamp() bool {
 	g.store.memory.Lock()
 	defer g.store.memory.Unlock()
 	return g.store.stamping.stamper == nil || g.store.stamping.stamper.MayPlan()
-}
-
-// checkNoCopy fails while an earlier keeper could prove a disk that lacks what we sign.
-func (s *Store) checkNoCopy(v *cluster.Validator) error {
-	s.memory.Lock()
-	defer s.memory.Unlock()
-	if s.stamping.stamper != nil && !s.stamping.stamper.MayVoteWith(v.Operators) {
-		return ErrMayBeACopy
-	}
-	return nil
 }
 
 // stampAndWrite tells the stamper of any new plan before write can put it on the disk. In the other order, a kill could

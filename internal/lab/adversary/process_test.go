@@ -69,16 +69,14 @@ func (falseStamps) Prove(context.Context) (_, tpm recovery.Match) {
 	return recovery.Match{}, recovery.Match{Matches: true}
 }
 
-func (falseStamps) Revoked() duty.Epoch        { return 0 }
-func (falseStamps) Place(duty.Epoch)           {}
-func (falseStamps) BearOut()                   {}
-func (falseStamps) Forget()                    {}
-func (falseStamps) NoteTwin()                  {}
-func (falseStamps) Waiting(time.Duration)      {}
-func (falseStamps) WasAway(time.Duration) bool { return false }
-func (falseStamps) NoteAbsence()               {}
-func (falseStamps) Disproved() bool            { return false }
-func (falseStamps) Expect(_, _ time.Duration)  {}
+func (falseStamps) Revoked() duty.Epoch       { return 0 }
+func (falseStamps) Place(duty.Epoch)          {}
+func (falseStamps) BearOut()                  {}
+func (falseStamps) Forget()                   {}
+func (falseStamps) NoteTwin()                 {}
+func (falseStamps) Starting(time.Duration)    {}
+func (falseStamps) Hold(duty.Epoch)           {}
+func (falseStamps) Expect(_, _ time.Duration) {}
 
 func (p *process) newMachine(honest *engine.Engine, cfg engine.Config) engine.Machine {
 	n := p.network

@@ -1,14 +1,12 @@
 package virtual_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
-	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/recovery"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
-	"github.com/splitkey/splitkey/internal/node/keeper"
-	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // failOver has operator 1's worker away for 42 s. Meanwhile a copy of it runs into the next epoch, and is stopped.
@@ -22,7 +20,6 @@ func failOver(t *testing.T, fault, otherEvents string) {
 			n.T.Errorf("a disk that lacks the copy's plans is proven by %q, in slot %d", s.ProvenBy, s.StartSlot)
 		}
 		o.KillWorker()
-		n.RunTo(12.5)
 		o.Start()
 		n.RunTo(14.5)
 		if s := o.Status(); s.ProvenBy != recovery.ByKeeper {
@@ -31,7 +28,7 @@ func failOver(t *testing.T, fault, otherEvents string) {
 	})
 }
 
-func TestOnePeerShowsThatACopyRanDuringAShortAbsence(t *testing.T) {
+func TestAKeeperProvesNoStartInAnEpochThatACopyCanHavePlanned(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"pause", "kill"} {
 		t.Run(fault, func(t *testing.T) {
@@ -47,7 +44,7 @@ func TestAKeeperProvesNoStartAfterACopyThatNoPeerRemembers(t *testing.T) {
 }
 
 // The copy has planned slots 8 to 11. Operator 4 stays down, so operator 1 can adopt no plan for them.
-func TestAWorkerThatWasAwayPlansNothingUntilItHasHeardItsPeers(t *testing.T) {
+func TestAWorkerThatWasAwayPlansNoEpochOfItsCopys(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"pause", "kill"} {
 		t.Run(fault, func(t *testing.T) {
@@ -63,45 +60,47 @@ func TestAWorkerThatWasAwayPlansNothingUntilItHasHeardItsPeers(t *testing.T) {
 	}
 }
 
-// Operator 4 is away while the copy runs. Beside a liar, its word would be enough for the worker to plan slot 8 again.
-func TestACopyThatAMemberHasNotMetSignsNoVoteWhileTheFirstStampLasts(t *testing.T) {
+// Operator 4 is dead, so each duty needs operator 1.
+func TestACopyVotesAtOnceBesideADeadMember(t *testing.T) {
 	t.Parallel()
 	const scenario = `{validators: 4, slots: 20, slots_per_epoch: 4, proposal_share: 0, events: [
 		{at: 6.2, who: {ids: [1]}, only: worker, do: kill}, {at: 6.5, who: {ids: [4]}, do: kill}, {at: 7, for: 13, who: {ids: [1]}, do: twin}]}`
-	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
-		n.ExpectNoneLanded(8, 14)
-		n.ExpectAllLanded(15, 19)
-	})
+	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) { n.ExpectAllLanded(8, 19) })
+}
+
+// Epoch 2 begins with slot 8, and a slot lasts 12 s. A copy that starts two seconds into the first absence cannot own it.
+func TestOnlyAnAbsenceThatBeginsAtAnEpochsVeryEndIsProvenInTheNext(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		at, slots float64
+		ahead     time.Duration
+		want      string
+	}{
+		"1.8 s before it":          {at: 7.85, slots: 3, want: recovery.ByKeeper},
+		"2.4 s before it":          {at: 7.8, slots: 3},
+		"by a clock that is ahead": {at: 7.8, slots: 3, ahead: 900 * time.Millisecond},
+		"into the epoch after":     {at: 7.85, slots: 4.5},
+		"within one epoch":         {at: 8.5, slots: 3, want: recovery.ByKeeper},
+	} {
+		for _, fault := range []string{"pause", "kill"} {
+			t.Run(name+"/"+fault, func(t *testing.T) {
+				t.Parallel()
+				scenario := fmt.Sprintf(`{validators: 4, slots: 14, slots_per_epoch: 4, events: [
+					{at: 1.5, who: {ids: [1]}, do: clock, offset_ms: %d}, {at: %v, for: %v, who: {ids: [1]}, only: worker, do: %s}]}`,
+					max(c.ahead.Milliseconds(), 1), c.at, c.slots, fault)
+				virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+					n.RunTo(13.5)
+					if s := n.Operator(1).Status(); s.StartSlot < n.Slot(10) || s.ProvenBy != c.want {
+						n.T.Errorf("the start of slot %d is proven by %q, want %q", s.StartSlot, s.ProvenBy, c.want)
+					}
+				})
+			})
+		}
+	}
 }
 
 // Only operator 2 has met the copy, and is gone. Operator 3 stands for a liar, which could have met it and not say so.
 func TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "S578", `lacks the copy's plans is proven by "keeper"`)
 	failOver(t, "kill", "{at: 6.5, for: 2.6, who: {ids: [3, 4]}, do: kill}, {at: 9.1, who: {ids: [2]}, do: kill}")
-}
-
-// forgingLinks change each token that they send, so that it names another keeper.
-type forgingLinks struct{ p2p.Links }
-
-func (l forgingLinks) Send(to p2p.ID, frame []byte) {
-	if len(frame) > 2 && frame[0] == keeper.TokenTag {
-		frame[2]++
-	}
-	l.Links.Send(to, frame)
-}
-
-// withBareWord restarts the workers of some peers, which can then say that they have seen a twin, and cannot show it.
-func withBareWord(n *virtual.Network, ids ...uint32) {
-	for _, o := range n.Operators(ids...) {
-		o.Seams = func(seams *operator.Seams) {
-			open := seams.Links
-			seams.Links = func(config p2p.Config, handler p2p.Handler) (p2p.Links, error) {
-				links, err := open(config, handler)
-				return forgingLinks{links}, err
-			}
-		}
-		o.KillWorker()
-		o.Start()
-	}
 }

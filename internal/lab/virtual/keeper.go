@@ -50,7 +50,7 @@ func newParent(ctx context.Context, now func() time.Time) *parent {
 
 // takeOver is what a keeper does when its worker has ended.
 func (k *parent) takeOver() {
-	k.watch.TakeOver(false)
+	k.watch.TakeOver()
 	k.alarm.Reset(keeper.Tick)
 }
 

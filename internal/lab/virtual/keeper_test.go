@@ -36,6 +36,7 @@ func TestWhichStartsAreProven(t *testing.T) {
 	t.Parallel()
 	const kill = "{at: 6.5, for: 2, who: {ids: [1]}, do: kill"
 	const pause = "{at: 6.5, for: 2, who: {ids: [1]}, do: pause"
+	const soonBack = "{at: 6.5, for: 1, who: {ids: [1]}, do: "
 	const spell = "{at: 0, do: no_finality}, "
 	spared := virtual.Options{SpareKeepers: true, TPMs: true}
 	for name, c := range map[string]struct {
@@ -44,15 +45,17 @@ func TestWhichStartsAreProven(t *testing.T) {
 		script  func(*virtual.Network, *virtual.Operator)
 		want    string
 	}{
-		"the worker is killed":       {events: kill + ", only: worker}", want: recovery.ByKeeper},
-		"the worker is paused":       {events: pause + ", only: worker}", want: recovery.ByKeeper},
-		"both are killed":            {events: kill + "}"},
-		"both are paused":            {events: pause + "}"},
-		"a lone keeper is paused":    {events: kill + ", only: worker}, {at: 7, for: 0.1, who: {ids: [1]}, do: pause}"},
-		"a lone keeper is killed":    {events: kill + ", only: worker}, {at: 7, for: 0.1, who: {ids: [1]}, do: kill}"},
+		"the worker is killed":       {events: soonBack + "kill, only: worker}", want: recovery.ByKeeper},
+		"the worker is paused":       {events: soonBack + "pause, only: worker}", want: recovery.ByKeeper},
+		"it misses an epoch's start": {events: kill + ", only: worker}"},
+		"it sleeps through one":      {events: pause + ", only: worker}"},
+		"both are killed":            {events: soonBack + "kill}"},
+		"both are paused":            {events: soonBack + "pause}"},
+		"a lone keeper is paused":    {events: soonBack + "kill, only: worker}, {at: 7, for: 0.1, who: {ids: [1]}, do: pause}"},
+		"a lone keeper is killed":    {events: soonBack + "kill, only: worker}, {at: 7, for: 0.1, who: {ids: [1]}, do: kill}"},
 		"the clock takes a step":     {events: "{at: 6.5, for: 1, who: {ids: [1]}, do: clock, offset_ms: 3000}"},
-		"the disk is old":            {events: spell + kill + ", disk: stale, stale_slots: 3}", options: spared},
-		"the disk is empty":          {events: spell + kill + ", disk: empty}", options: spared},
+		"the disk is old":            {events: spell + soonBack + "kill, disk: stale, stale_slots: 3}", options: spared},
+		"the disk is empty":          {events: spell + soonBack + "kill, disk: empty}", options: spared},
 		"a TPM, and a stop":          {events: kill + ", graceful: true}", options: virtual.Options{TPMs: true}, want: recovery.ByTPM},
 		"a TPM, and no finality":     {events: spell + kill + ", disk: power_loss}", options: virtual.Options{TPMs: true}, want: recovery.ByTPM},
 		"a TPM, finality, and a cut": {events: kill + ", disk: power_loss}", options: virtual.Options{TPMs: true}},
@@ -340,8 +343,6 @@ func TestOnlyMoreThanFTwinReportsSpoilTheProofOfAWaitingWorker(t *testing.T) {
 			const scenario = "{validators: 4, slots: 12, slots_per_epoch: 4, events: [{at: 6.2, for: 1.5, who: {ids: [1]}, do: twin}]}"
 			virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
 				o := n.Operator(1)
-				n.RunTo(0.8)
-				withBareWord(n, 2, 3)
 				n.RunTo(5.5)
 				killAll(n, away...)
 				o.KillWorker()

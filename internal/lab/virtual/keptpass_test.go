@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -93,6 +94,7 @@ func TestAProvenStartKeepsNoPassForAVaultFromBeforeTheHandover(t *testing.T) {
 
 func TestAWorkerThatIsBackLateAtAHandoverCostsNoEpoch(t *testing.T) {
 	t.Parallel()
+	known.Bug(t, "M942", `duties of slots \d+ to 47 landed, want all`)
 	virtual.Run(t, oneSpare(mayMissDuties...), func(n *virtual.Network) {
 		n.Operator(4).Kill()
 		n.RunTo(1)

@@ -278,17 +278,6 @@ var viewedFaults = []viewedFault{
 		name: "behind NAT with one forwarder", before: func(_ *virtual.Network, o *virtual.Operator) { o.SetNAT(true) },
 		harm: kill(3, 4), concerns: "!validators_stopped duty_missed few_relays peers_failing", says: "Forward our port",
 	},
-	{
-		name: "a worker comes back to one peer", at: 8.8,
-		harm: func(n *virtual.Network, o *virtual.Operator) {
-			n.RunTo(6.5)
-			o.KillWorker()
-			kill(3, 4)(n, o)
-			n.RunTo(7.5)
-			o.Start()
-		},
-		concerns: "!peers_unheard !validators_stopped duty_missed peers_failing", says: "whether a copy of it has run",
-	},
 	{name: "all peers down", harm: kill(2, 3, 4), concerns: "!no_links"},
 	{
 		name: "no peer has a node", harm: func(n *virtual.Network, _ *virtual.Operator) { stopNodes(n.Operators(2, 3, 4)...) },

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -12,10 +11,6 @@ import (
 
 // keeperPatience is how long a start waits for a keeper that does not answer.
 const keeperPatience = 2 * time.Second
-
-// tokenWait is how long a start after an absence gives the peers to show that a copy has run. The start slot stays closed
-// for as long.
-const tokenWait = 2 * recovery.LargestSkew
 
 // Stamps keeps the stamp of the store's plans off the disk. A *keeper.Stamps is one. Only Prove may wait.
 type Stamps interface {
@@ -25,10 +20,8 @@ type Stamps interface {
 	BearOut()
 	Forget()
 	NoteTwin()
-	Waiting(now time.Duration)
-	WasAway(now time.Duration) bool
-	NoteAbsence()
-	Disproved() bool
+	Starting(now time.Duration)
+	Hold(through duty.Epoch)
 	Expect(now, due time.Duration)
 }
 
@@ -36,7 +29,7 @@ type Stamps interface {
 type stamping struct {
 	asked, answered, placed uint64
 	agreed, borneOut        uint64
-	signs, withdrawn        uint64
+	signs                   uint64
 }
 
 // keepStamps tells the stamps what the last step has found. The next step is due by the monotonic clock.
@@ -53,14 +46,12 @@ func (d *Driver) keepStamps(state *engine.State, now, due time.Duration) {
 	} else if s.asked == s.answered {
 		d.askForProof()
 	}
-	if s.answered == start && s.withdrawn != start && stamps.Disproved() {
-		s.withdrawn = start
-		withdrawal := engine.Proved{Proof: recovery.Proof{Start: start, Withdrawn: true}}
-		d.platform.Go(keeperPatience, func(context.Context) {}, func() { d.step(withdrawal) })
-	}
 	if state.Placed && s.placed != start {
 		s.placed = start
 		stamps.Place(state.DoubtEpoch)
+	}
+	if state.Placed && !state.ClockWrong {
+		stamps.Hold(d.clock.HeldEpoch(d.chain))
 	}
 	if s.agreed == start && s.borneOut != start {
 		s.borneOut = start
@@ -86,13 +77,8 @@ func (d *Driver) noteAgreement(kind duty.Kind) {
 func (d *Driver) askForProof() {
 	proof := recovery.Proof{Start: d.clock.Starts(), Signs: d.clock.Signs()}
 	d.stamping.asked = proof.Start
-	var pause time.Duration
-	if d.folder.Stamps.WasAway(d.clock.Now().Mono) {
-		pause = tokenWait
-		d.folder.Stamps.NoteAbsence()
-	}
-	d.platform.Go(pause+keeperPatience, func(ctx context.Context) {
-		wait.Sleep(ctx, pause)
+	d.folder.Stamps.Starting(d.clock.Now().Mono)
+	d.platform.Go(keeperPatience, func(ctx context.Context) {
 		proof.Keeper, proof.TPM = d.folder.Stamps.Prove(ctx)
 		proof.Revoked = d.folder.Stamps.Revoked()
 	}, func() {

@@ -1,102 +1,53 @@
 package keeper
 
 import (
-	"maps"
-	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// After an absence, a copy may have planned. No vote is made without 2f other members, so it costs next to nothing to
-// hear their tokens before a plan is written.
+// This file has the worker's signs of life. A gap in them is an absence, in which a copy of the operator may have run.
+// Nothing on this machine shows whether one has. All times are on the monotonic clock.
 
-// oldPeerWait is how long a peer may be silent about tokens before it counts as one of v0.3.0, which has none.
-const oldPeerWait = time.Second
-
-// question is how far a peer has answered our token.
-type question struct {
-	askedAt   time.Time
-	hasTokens bool // it has given us its own
-	answered  bool // since our last absence
-}
-
-func (q question) isSettled() bool {
-	return q.answered || !q.hasTokens && !q.askedAt.IsZero() && time.Since(q.askedAt) >= oldPeerWait
-}
-
-func (t *Tokens) noteQuestion(peer cluster.OperatorID, change func(*question)) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	q := t.questions[peer]
-	change(&q)
-	t.questions[peer] = q
-}
-
-// askAgain is for a worker that wakes, and may still have its links.
-func (t *Tokens) askAgain() {
-	t.mu.Lock()
-	peers := slices.Sorted(maps.Keys(t.questions))
-	t.mu.Unlock()
-	for _, peer := range peers {
-		t.noteQuestion(peer, func(q *question) { q.answered = false })
-		t.ask(peer)
+// Starting says that the worker runs, and that its start has no proof yet. Call it before each Prove, and often while the
+// worker waits for its first beacon node.
+func (s *Stamps) Starting(now time.Duration) {
+	if s.link == nil {
+		return
 	}
-}
-
-func (t *Tokens) count(members []cluster.OperatorID, counts func(question) bool) (n int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, member := range members {
-		if counts(t.questions[member]) {
-			n++
-		}
-	}
-	return n
-}
-
-func (t *Tokens) hasHeardEnough(members []cluster.OperatorID) bool {
-	heard := t.count(members, question.isSettled)
-	return heard >= 2*cluster.Tolerated(len(members))
-}
-
-// await reports whether a wait for the peers' answers is over. If it is not, the status names it until it is.
-func (s *Stamps) await(isOver func() bool) bool {
-	if isOver() {
-		return true
-	}
-	s.lastWait.Store(&isOver)
-	return false
-}
-
-func (s *Stamps) awaitsPeers() bool {
-	isOver := s.lastWait.Load()
-	return isOver != nil && !(*isOver)()
-}
-
-// NoteAbsence has the keeper's proofs rest on the peers' tokens too, until the stamp ends. Call it before Prove.
-func (s *Stamps) NoteAbsence() {
-	if s.link != nil && s.tokens != nil {
-		s.link.Page.wasAway.Store(true)
-		s.tokens.askAgain()
-	}
-}
-
-func (s *Stamps) restsOnTokens() bool {
-	return s.link != nil && s.tokens != nil && s.link.Page.wasAway.Load()
-}
-
-// Disproved reports whether a copy has shown since the keeper proved our start. No plan is then written until the next start.
-func (s *Stamps) Disproved() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.twinned && s.restsOnTokens()
+	s.wasAway = s.wasAway || now-s.link.Page.heardUntil() > recovery.CopyDelay
+	s.link.Page.waiting.Store(int64(now))
 }
 
-// MayPlanWith implements slashing.Stamper.
-func (s *Stamps) MayPlanWith(members []cluster.OperatorID) bool {
-	if !s.restsOnTokens() {
-		return true
+// Expect says when the worker next looks at its clocks, so that the keeper may sleep until then.
+func (s *Stamps) Expect(now, due time.Duration) {
+	if s.link == nil {
+		return
 	}
-	return s.await(func() bool { return !s.restsOnTokens() || s.tokens.hasHeardEnough(members) }) && !s.Disproved()
+	s.link.Page.due.Store(int64(due))
+	s.link.Page.lastDue.Store(int64(due))
+	if grace := s.alarmAt - due; grace < leastGrace || grace > mostGrace {
+		s.alarmAt = due + mostGrace - leastGrace
+		s.link.SetAlarm(s.alarmAt - now)
+	}
+}
+
+// Hold says that no copy which starts after an absence from now on will own an epoch up to this one.
+func (s *Stamps) Hold(through duty.Epoch) {
+	if s.link != nil {
+		s.link.Page.held.Store(uint64(through))
+	}
+}
+
+// matchAfterAbsence compares the keeper's stamp with the store. The match holds only up to an epoch, so the stamp is not
+// kept: Place makes the next one.
+func (s *Stamps) matchAfterAbsence(kept stamp, found bool) recovery.Match {
+	// A stamp in the TPM can prove a copy's start, which then owns its start epoch. So only the TPM can tell.
+	if !found || kept.digest != s.stamp.digest || s.chip != nil && !s.chip.leftBlank.Load() {
+		return recovery.Match{}
+	}
+	return recovery.Match{Matches: true, Doubt: kept.doubt, Away: true, Held: duty.Epoch(s.link.Page.held.Load())}
 }

@@ -5,50 +5,85 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
 // waits lets time pass while the worker waits for its first beacon node.
 func (m *machine) waits(d time.Duration) {
 	for end := m.mono + d; m.mono < end; m.ticks(keeper.Tick) {
-		m.Waiting(m.mono)
+		m.Starting(m.mono)
 	}
 }
 
-func TestTheKeeperForgetsOnceItsOperatorMayHaveBeenGivenUp(t *testing.T) {
+func TestAfterAnAbsenceTheStampHoldsOnlyUpToAnEpochAndKeepsNoPass(t *testing.T) {
+	const second = time.Second
 	for name, c := range map[string]struct {
 		happens func(*machine)
-		keeps   bool
+		away    bool
 	}{
-		"the worker dies on time":      {func(m *machine) { m.ticks(2 * time.Second); m.start(m.disk) }, true},
-		"it dies overdue":              {func(m *machine) { m.ticks(3 * time.Second); m.start(m.disk) }, false},
-		"it is slow to restart":        {func(m *machine) { m.ticks(30 * time.Second); m.watch.TakeOver(true); m.start(m.disk) }, true},
-		"the next comes in a minute":   {func(m *machine) { m.start(m.disk); m.ticks(time.Minute) }, true},
-		"the next comes later":         {func(m *machine) { m.start(m.disk); m.ticks(62 * time.Second) }, false},
-		"the next waits for its node":  {func(m *machine) { m.start(m.disk); m.waits(time.Hour) }, true},
-		"it hangs in that wait":        {func(m *machine) { m.start(m.disk); m.waits(time.Hour); m.ticks(62 * time.Second); m.waits(time.Second) }, false},
-		"it dies overdue in that wait": {func(m *machine) { m.start(m.disk); m.waits(time.Second); m.ticks(2 * time.Second); m.start(m.disk) }, false},
-		"workers keep dying as they start": {func(m *machine) {
-			for range 13 {
-				m.start(m.disk)
-				m.waits(5 * time.Second)
-			}
-			m.start(m.disk)
-		}, false},
+		"the worker stalls briefly":      {happens: func(m *machine) { m.ticks(11 * second) }},
+		"it hangs":                       {func(m *machine) { m.ticks(13 * second) }, true},
+		"it hangs, and is killed":        {func(m *machine) { m.ticks(13 * second); m.start(m.disk) }, true},
+		"the next comes soon":            {happens: func(m *machine) { m.ticks(second); m.start(m.disk); m.ticks(2 * second) }},
+		"the next comes later":           {func(m *machine) { m.ticks(second); m.start(m.disk); m.ticks(3 * second) }, true},
+		"the next waits for its node":    {happens: func(m *machine) { m.start(m.disk); m.waits(time.Hour) }},
+		"it comes late, and waits":       {func(m *machine) { m.start(m.disk); m.ticks(3 * second); m.waits(second) }, true},
+		"it hangs in that wait":          {func(m *machine) { m.start(m.disk); m.waits(time.Hour); m.ticks(3 * second); m.waits(second) }, true},
+		"it dies in that wait":           {func(m *machine) { m.start(m.disk); m.waits(3 * second); m.start(m.disk) }, true},
+		"it comes late, waits, and dies": {func(m *machine) { m.start(m.disk); m.ticks(3 * second); m.waits(second); m.start(m.disk) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := booted(t, nil)
-			m.Expect(0, time.Second)
-			if c.happens(m); c.keeps {
-				m.expect(matchSince(3), noMatch)
-				return
+			m.Revoke(3)
+			m.Expect(0, 10*second)
+			m.Hold(4)
+			c.happens(m)
+			m.Starting(m.mono)
+			want, revoked := matchSince(3), recovery.AllRevoked
+			if want.Away = c.away; c.away {
+				want.Held = 4
+			} else {
+				revoked = 3
 			}
-			m.expect(noMatch, noMatch)
-			m.Expect(m.mono, m.mono+time.Second)
+			if m.expect(want, noMatch); m.Revoked() != revoked {
+				t.Errorf("passes are revoked through epoch %d, want %d", m.Revoked(), revoked)
+			}
+			m.Expect(m.mono, m.mono+second)
 			m.Place(6)
 			m.start(m.disk)
+			m.Starting(m.mono)
 			m.expect(matchSince(6), noMatch)
 		})
+	}
+}
+
+func TestAWorkerThatEndsBeforeItsStartIsPlacedHidesNoAbsence(t *testing.T) {
+	m := booted(t, nil)
+	m.ticks(time.Minute)
+	m.Starting(m.mono)
+	m.Prove(t.Context())
+	m.Expect(m.mono, m.mono+time.Second)
+	m.start(m.disk)
+	m.Starting(m.mono)
+	m.expect(noMatch, noMatch)
+}
+
+// The copy's plan has a fresh source, so it leaves the TPM blank.
+func TestAfterAnAbsenceOnlyTheTPMTellsWhetherItHasProvenACopy(t *testing.T) {
+	for source, want := range map[duty.Epoch]recovery.Match{3: noMatch, 4: {Matches: true, Doubt: 3, Away: true, Held: 6}} {
+		m := booted(t, new(fakeTPM))
+		m.plans(0, 55, source) // only an old source puts a stamp in the TPM
+		m.Hold(6)
+		m.watch.TakeOver()
+		if source == 3 {
+			m.twin().plans(0, 65, 5)
+		}
+		m.ticks(time.Minute)
+		m.start(m.disk)
+		m.Starting(m.mono)
+		m.expect(want, noMatch)
 	}
 }
 

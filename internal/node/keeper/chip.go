@@ -55,6 +55,7 @@ type chip struct {
 	failure   atomic.Pointer[error] // of the last use
 	owesBlank atomic.Bool           // what it holds is from before a twin
 	chores    chan struct{}
+	leftBlank *atomic.Bool // we have left it blank, so it proves no copy's start. It outlives the worker
 
 	mu        sync.Mutex    // held while the TPM works
 	holds     *tpm.Contents // nil unless we know
@@ -62,8 +63,8 @@ type chip struct {
 	owesStamp bool // it was left blank for the rest of a burst, or until there is a stamp for it
 }
 
-func newChip(cell TPM, current func() (stamp, bool), noteTwin func()) *chip {
-	return &chip{tpm: cell, current: current, noteTwin: noteTwin, chores: make(chan struct{}, 1)}
+func newChip(cell TPM, current func() (stamp, bool), noteTwin func(), leftBlank *atomic.Bool) *chip {
+	return &chip{tpm: cell, current: current, noteTwin: noteTwin, leftBlank: leftBlank, chores: make(chan struct{}, 1)}
 }
 
 func (c *chip) fault() error {
@@ -87,10 +88,14 @@ func (c *chip) note(contents tpm.Contents, err error) error {
 }
 
 func (c *chip) hold(contents tpm.Contents) error {
-	if c.holds != nil && *c.holds == contents {
-		return nil
+	c.leftBlank.Store(false)
+	if c.holds == nil || *c.holds != contents {
+		if err := c.note(contents, c.tpm.Write(contents)); err != nil {
+			return err
+		}
 	}
-	return c.note(contents, c.tpm.Write(contents))
+	c.leftBlank.Store(contents == tpm.Contents{})
+	return nil
 }
 
 // refresh reads the cell before each use, since a copy of the folder on this machine has the same cell.
@@ -99,6 +104,9 @@ func (c *chip) refresh() error {
 	before := c.holds
 	if err := c.note(c.tpm.Read()); err != nil {
 		return err
+	}
+	if *c.holds != (tpm.Contents{}) {
+		c.leftBlank.Store(false)
 	}
 	if before != nil && *before != *c.holds {
 		c.noteTwin()

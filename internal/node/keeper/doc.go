@@ -10,12 +10,9 @@
 //   - The keeper also holds the epoch up to which plans show no pass of the start check. It rises before a handover leaves.
 //   - The keeper's stamp is forgotten at any sign of a snapshot: a stall of the keeper, a step or a gain of the clock,
 //     a node's jump or veto, a block from the future, or a twin. There is then none until the worker has gone through a start.
-//   - It is also forgotten when the operator may have been given up: after a minute in which no worker has run, and when
-//     a worker dies overdue. A shorter stall of the worker alone is a start too, but keeps the stamp, unless a peer
-//     shows that a copy has run meanwhile: see [Tokens]. After an absence of over two seconds, a key gets no plan until
-//     2f of its other members have been heard on that. A copy that shows later makes a new start, which is not proven.
-//   - A keeper that a peer shows to follow one on another machine, or in another folder, may be such a copy. For 90 seconds
-//     its worker signs no vote and no handover, unless 2f+1 of the key's other members hold its token.
+//   - An operator whose worker hangs or is missing for over two seconds may have been given up, and a copy of it started.
+//     After such an absence the keeper's stamp proves only a start in an epoch that had begun two seconds into the absence,
+//     since no copy owns that epoch. It keeps no pass of the start check, and counts for nothing if a TPM had a stamp too.
 //   - A TPM may hold the stamp too. Before each plan is written, the TPM is up to date or blank. To spare its flash, it
 //     holds a stamp only while the source stands still, and after a stop. It takes a new doubt epoch only once a
 //     committee has agreed on a vote since the start. A twin takes the stamp from the TPM too. The TPM is read before each

@@ -226,7 +226,7 @@ func (k *keeper) runWorker(input io.Reader) (code int, served bool, _ error) {
 		defer close(ended)
 		served = k.answer(ours) // until the worker ends, so that no thread has to wait for that
 		_ = cmd.Wait()          // its state says how it ended
-		k.watch.TakeOver(cmd.ProcessState.ExitCode() == exitToRestart)
+		k.watch.TakeOver()
 		k.alarm.set(Tick)
 		noting.Wait()
 		_ = os.Remove(pidFile)

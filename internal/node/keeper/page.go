@@ -28,20 +28,16 @@ type Page struct {
 	doubt  atomic.Uint64
 	digest [4]atomic.Uint64
 
-	// A worker of v0.3.0 writes none of the rest, and a keeper of v0.3.0 reads none.
-	lastDue atomic.Int64  // as due, but it outlives the worker
-	waiting atomic.Int64  // when the worker last looked at its clocks while it waited for its first beacon node
-	watched atomic.Bool   // the keeper ends the stamp of a worker that is missing, or that has died overdue
-	number  atomic.Uint64 // stands for the keeper in its workers' tokens
-	since   atomic.Int64  // the last start that the keeper did not prove, in Unix nanoseconds
-	wasAway atomic.Bool   // a copy may have run since that start
+	lastDue atomic.Int64 // as due, but it outlives the worker, and is no later than that worker's end
+	waiting atomic.Int64 // the running worker's last sign of life before its start had a proof
+	_       [4]uint64    // programs of v0.3.1 use these, and can share the page
 
 	passesFrom atomic.Uint64 // as in Stamps
 	passesSeal atomic.Uint64 // the digest's first word as of that, since a worker of v0.3.0 changes only the digest
 
-	began     atomic.Int64 // when the keeper's first worker ran, on the monotonic clock
-	hasMoved  atomic.Bool  // a peer has shown a token of a keeper in another place
-	hasWaited atomic.Bool  // any stamp of such a keeper has run out
+	_            [2]uint64     // likewise
+	held         atomic.Uint64 // see Stamps.Hold
+	tpmLeftBlank atomic.Bool   // see chip
 }
 
 func (p *Page) writePasses(from duty.Epoch, s stamp) {
@@ -59,14 +55,6 @@ func (p *Page) readPasses() (from duty.Epoch) {
 // heardUntil returns the time up to which a worker is known to have run, or 0.
 func (p *Page) heardUntil() time.Duration {
 	return time.Duration(max(p.due.Load(), p.lastDue.Load(), p.waiting.Load()))
-}
-
-// standInForKeeper ends the stamp after an absence of over a limit, if the keeper is of v0.3.0 and would not.
-// Such a keeper lives on after an upgrade by `splitkey restart`. Call it only before this worker's first proof.
-func (p *Page) standInForKeeper(now, limit time.Duration) {
-	if heard := p.heardUntil(); !p.watched.Load() && heard != 0 && now-heard > limit {
-		p.era.Store(noEra)
-	}
 }
 
 // noEra marks a page with no stamp.

@@ -26,12 +26,9 @@ type Link struct {
 
 // Stamps is the worker's part: it keeps one store's stamp in the keeper and in the TPM. It is safe for concurrent use.
 type Stamps struct {
-	link       *Link                       // nil with no keeper
-	chip       *chip                       // nil with no TPM
-	tokens     *Tokens                     // nil until NewTokens
-	alarmAt    time.Duration               // belongs to the caller of Expect
-	beginsAnew func()                      // called at each start that the keeper does not prove
-	lastWait   atomic.Pointer[func() bool] // see await
+	link    *Link         // nil with no keeper
+	chip    *chip         // nil with no TPM
+	alarmAt time.Duration // belongs to the caller of Expect
 
 	mu       sync.Mutex // never held while we wait
 	stamp    stamp      // its digest is of all the plans that the disk may have
@@ -39,6 +36,7 @@ type Stamps struct {
 	placed   bool       // and the last start has been placed with it
 	borneOut bool       // the doubt epoch rests on more than our own clocks, so the TPM may keep it
 	twinned  bool       // another process has run since the last start, so no place may have our stamp
+	wasAway  bool       // there has been an absence since the last Prove
 	era      uint64     // in which we stamp for the keeper; noEra from a sign of a snapshot until the next start
 
 	passesFrom duty.Epoch // the first epoch whose plans show a pass of the start check; 0 if that is not known
@@ -46,9 +44,13 @@ type Stamps struct {
 
 // NewStamps begins to keep the stamp of a store that has just been opened. link and tpm may each be nil.
 func NewStamps(store *slashing.Store, identity ed25519.PrivateKey, link *Link, tpm TPM) *Stamps {
-	s := &Stamps{link: link, beginsAnew: func() {}}
+	s := &Stamps{link: link}
 	if tpm != nil {
-		s.chip = newChip(tpm, s.current, s.NoteTwin)
+		leftBlank := new(atomic.Bool)
+		if link != nil {
+			leftBlank = &link.Page.tpmLeftBlank
+		}
+		s.chip = newChip(tpm, s.current, s.NoteTwin, leftBlank)
 	}
 	s.stamp.digest = store.StampWith(s, digestKey(identity))
 	return s
@@ -138,32 +140,20 @@ func (s *Stamps) Prove(ctx context.Context) (keeper, tpm recovery.Match) {
 	}
 	s.change(func() {
 		s.known, s.placed, s.era = false, false, era
-		if s.link != nil {
-			keeper = s.match(s.link.Page.read(era))
-		}
-		if s.passesFrom = 0; keeper.Matches {
-			s.passesFrom = s.link.Page.readPasses()
+		s.passesFrom = 0
+		switch {
+		case s.link == nil:
+		case s.wasAway:
+			keeper = s.matchAfterAbsence(s.link.Page.read(era))
+		default:
+			if keeper = s.match(s.link.Page.read(era)); keeper.Matches {
+				s.passesFrom = s.link.Page.readPasses()
+			}
 		}
 		tpm = s.match(inTPM, inTPMFound && !s.twinned)
-		s.borneOut, s.twinned = tpm.Matches, false
+		s.borneOut, s.twinned, s.wasAway = tpm.Matches, false, false
 	})
-	if !keeper.Matches {
-		s.beginsAnew()
-	}
 	return keeper, tpm
-}
-
-// briefAbsence is too short for a copy of the operator to start, and to plan.
-const briefAbsence = 2 * time.Second
-
-// WasAway reports whether a copy of the operator may have planned since a worker last ran its engine.
-// The time is on the monotonic clock.
-func (s *Stamps) WasAway(now time.Duration) bool {
-	if s.link == nil {
-		return false
-	}
-	lastDue := time.Duration(s.link.Page.lastDue.Load())
-	return lastDue != 0 && now-lastDue > briefAbsence
 }
 
 // match compares a stamp with the store. One that matches is kept, in case the process ends before its start is placed.
@@ -210,36 +200,12 @@ func (s *Stamps) NoteTwin() {
 	}
 }
 
-// Waiting says that the worker runs, and still waits for its first beacon node. The time is on the monotonic clock.
-func (s *Stamps) Waiting(now time.Duration) {
-	if s.link != nil {
-		s.link.Page.waiting.Store(int64(now))
-	}
-}
-
-// Expect says when the worker next looks at its clocks, so that the keeper may sleep until then.
-// Both times are on the monotonic clock.
-func (s *Stamps) Expect(now, due time.Duration) {
-	if s.link == nil {
-		return
-	}
-	s.link.Page.due.Store(int64(due))
-	s.link.Page.lastDue.Store(int64(due))
-	s.link.Page.noteAge(now)
-	if grace := s.alarmAt - due; grace < leastGrace || grace > mostGrace {
-		s.alarmAt = due + mostGrace - leastGrace
-		s.link.SetAlarm(s.alarmAt - now)
-	}
-}
-
 // Status is where an operator's stamp is kept.
 type Status struct {
 	Keeper   bool   `json:"keeper"`
 	Stamped  bool   `json:"keeper_has_stamp"`
 	TPM      bool   `json:"tpm"`
 	TPMFault string `json:"tpm_fault,omitempty"` // why the TPM is out of reach, so that no plan is written
-	// AwaitsPeers says that a plan or a vote waits until more peers have answered whether a copy of the operator has run.
-	AwaitsPeers bool `json:"awaits_peers,omitempty"`
 }
 
 // Status never waits.
@@ -247,7 +213,6 @@ func (s *Stamps) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := Status{Keeper: s.link != nil, Stamped: s.known && !s.twinned && s.era != noEra, TPM: s.chip != nil}
-	status.AwaitsPeers = s.awaitsPeers()
 	if s.chip != nil {
 		if err := s.chip.fault(); err != nil {
 			status.TPMFault = err.Error()

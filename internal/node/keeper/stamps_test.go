@@ -81,7 +81,7 @@ func (m *machine) reboot() {
 
 // start ends the worker, and opens the next one's store on a copy of an image.
 func (m *machine) start(image *memdisk.Disk) {
-	m.watch.TakeOver(false)
+	m.watch.TakeOver()
 	m.disk = image.Durable()
 	store, err := slashing.Open(m.disk, slashing.Owner{})
 	if err != nil {
@@ -209,9 +209,6 @@ func TestTheKeeperForgetsAtEachSignOfASnapshot(t *testing.T) {
 		keeps   bool
 	}{
 		"the worker sleeps as it said":   {func(m *machine) { m.Expect(0, 12*time.Second); m.mono += 13 * time.Second }, true},
-		"the worker alone stalls":        {func(m *machine) { m.Expect(0, time.Second); m.ticks(time.Minute) }, true},
-		"the worker hangs":               {func(m *machine) { m.Expect(0, time.Second); m.ticks(62 * time.Second) }, false},
-		"it hangs, and is killed":        {func(m *machine) { m.Expect(0, time.Second); m.ticks(62 * time.Second); m.start(m.disk) }, false},
 		"the clock takes a small step":   {func(m *machine) { m.set += time.Second }, true},
 		"both stall":                     {func(m *machine) { m.Expect(0, 12*time.Second); m.mono += 13001 * time.Millisecond }, false},
 		"both stall, and then it wakes":  {func(m *machine) { m.mono += time.Minute; m.ticks(time.Minute) }, false},
@@ -221,7 +218,7 @@ func TestTheKeeperForgetsAtEachSignOfASnapshot(t *testing.T) {
 		"it drifts for two hours":        {func(m *machine) { m.creeps(&m.slewed, keeper.Tick/2000, 28_800) }, true},
 		"the clock is put back":          {func(m *machine) { m.set -= time.Minute }, false},
 		"the worker sees a sign":         {func(m *machine) { m.Forget() }, false},
-		"it stalls while it has no work": {func(m *machine) { m.Expect(0, time.Minute); m.watch.TakeOver(false); m.mono += 2 * time.Second }, false},
+		"it stalls while it has no work": {func(m *machine) { m.Expect(0, time.Minute); m.watch.TakeOver(); m.mono += 2 * time.Second }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := booted(t, nil)

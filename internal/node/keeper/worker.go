@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/monotonic"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/base/wait"
 )
@@ -30,9 +29,8 @@ type Worker struct {
 	program string
 	answers chan message
 
-	firstLook sync.Once
-	asking    sync.Mutex
-	asked     uint64
+	asking sync.Mutex
+	asked  uint64
 }
 
 // IsWorker reports whether a keeper has started this process.
@@ -56,7 +54,6 @@ func Attach() (*Worker, error) {
 	if err = errors.Join(err, memory.Close()); err != nil {
 		return nil, err
 	}
-	page.standInForKeeper(monotonic.Now(), longestPause) // we cannot tell how much of that time the last worker hung
 	page.waiting.Store(0)
 	w := &Worker{
 		Stops: make(chan struct{}, 2), Reloads: make(chan struct{}, 1),
@@ -109,7 +106,6 @@ func (w *Worker) ask(ctx context.Context, m message) (message, error) {
 
 func (w *Worker) look(ctx context.Context) (era uint64, err error) {
 	answer, err := w.ask(ctx, message{Kind: askLook})
-	w.firstLook.Do(func() { w.Page.standInForKeeper(monotonic.Now(), longestAbsence) })
 	return answer.Era, err
 }
 

@@ -51,9 +51,6 @@ var catalogue = []check{
 	// The operator was made with a TPM that it cannot reach. It attests only under epoch plans that 2f + 1 other members
 	// confirm.
 	{name: "tpm_unreachable", severity: problem, find: tpmUnreachable},
-	// Some validators do not attest here until more peers have answered whether a copy of this operator has run. That follows
-	// an absence of the worker, or for 90 seconds a move to another machine or folder.
-	{name: "peers_unheard", severity: problem, find: peersUnheard},
 	// Some validators await their epoch plans, and do not attest here. They do their other duties, but propose only once
 	// their start check has passed.
 	{name: "fenced", severity: problem, find: fenced, verdict: "FENCED"},

@@ -74,11 +74,6 @@ func tpmUnreachable(r *review) []Concern {
 	return []Concern{TPMOutOfReach(r.Stamps.TPMFault)}
 }
 
-func peersUnheard(r *review) []Concern {
-	return when(r.Stamps.AwaitsPeers, "Mend its links to the other members. After a move, the wait also ends within 90 seconds.",
-		"it holds back attestations until more peers have answered whether a copy of it has run")
-}
-
 // TPMOutOfReach returns the concern about an operator's TPM that cannot be read or written.
 func TPMOutOfReach(fault string) Concern {
 	return Concern{

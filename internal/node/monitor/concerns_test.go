@@ -151,7 +151,6 @@ var snapshotFaults = []snapshotFault{
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{NeedRestart: []string{"listen"}} }},
 	{"store_set_aside", 0, func(f *fixed) { f.SetAside = "log.corrupt-1" }},
 	{"!tpm_unreachable", 0, func(f *fixed) { f.Stamps.TPMFault = "it hangs" }},
-	{"!peers_unheard", 0, func(f *fixed) { f.Stamps.AwaitsPeers = true }},
 	{"pool_file_damaged", 0, func(f *fixed) { f.DamagedPools = []string{"a.json is torn"} }},
 	{"uncleared", 0, func(f *fixed) { f.Uncleared = 3 }},
 	{"pool_log_damaged", 0, func(f *fixed) { f.Logs = []logkeeper.Health{{Pool: "tidewell", Unsaved: "no space"}} }},

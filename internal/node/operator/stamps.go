@@ -36,7 +36,7 @@ func (o *operator) pinnedTPM() keeper.TPM {
 
 func (o *operator) openStamps() (io.Closer, error) {
 	o.stamps = keeper.NewStamps(o.store, o.shareDB.Contents().Identity, o.controls.Keeper, o.pinnedTPM())
-	o.tokens = keeper.NewTokens(o.stamps, o.shareDB.Contents().Identity, keeper.PlaceOf(o.dir), o.seams.Now, o.sendToken)
+	o.tokens = keeper.NewTokens(func(to cluster.OperatorID, frame []byte) { o.openedLinks().Send(p2p.ID(to), frame) })
 	if err := o.tokens.Load(filepath.Join(o.dir, TokensFile)); err != nil {
 		o.warnOfTokens(err)
 	}
@@ -45,12 +45,6 @@ func (o *operator) openStamps() (io.Closer, error) {
 
 func (o *operator) warnOfTokens(err error) {
 	o.log.Warn("we cannot keep our peers' tokens on the disk, so we may fail to show a peer that a copy of it has run", "error", err)
-}
-
-func (o *operator) sendToken(to cluster.OperatorID, frame []byte) {
-	if links := o.openedLinks(); links.VersionOf(p2p.ID(to)) >= keeper.TokenVersion {
-		links.Send(p2p.ID(to), frame)
-	}
 }
 
 // leaving stamps the TPM at a stop, once nothing can write a plan.
