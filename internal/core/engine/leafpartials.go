@@ -41,6 +41,9 @@ func (e *Engine) deliverLeafFrame(t *task, f taskFrame) (taken bool) {
 	}
 	switch frame := f.frame.(type) {
 	case *wire.Coins:
+		if len(t.duties) == 0 {
+			return false // our node has withdrawn the list of duties for a moment, and no share is sent twice
+		}
 		s.hearCoins(e, t, f.from.id, frame)
 	case *wire.LeafPartials:
 		if t.message == nil || s.message != t.message || len(t.partialSets) == 0 {
