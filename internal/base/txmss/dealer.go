@@ -40,13 +40,14 @@ type Dealt struct {
 }
 
 // Deal makes a fresh key on one machine, which has then held all of it. Its seed is never returned.
+// Its secrets come from draw, such as DrawKey.
 // The table may exceed memory, so each entry goes to write, in the leaves' order.
-func Deal(terms Terms, write func(*Entry) error) (*Dealt, error) {
+func Deal(terms Terms, draw func() Key, write func(*Entry) error) (*Dealt, error) {
 	if err := xmss.CheckLeaves(int(terms.Layout.Leaves)); err != nil {
 		return nil, err
 	}
-	d := &Dealt{Charter: Charter{Terms: terms}, Toss: drawKey()}
-	masks, coins, veils := drawKeys(Threshold-1), drawKeys(1), drawKeys(1)
+	d := &Dealt{Charter: Charter{Terms: terms}, Toss: draw()}
+	masks, coins, veils := drawKeys(Threshold-1, draw), drawKeys(1, draw), drawKeys(1, draw)
 	for kind, keys := range []Keys{masks, coins, veils} {
 		for lacking, key := range keys {
 			d.Charter.KeyNames[kind][lacking] = key.Name()
@@ -55,7 +56,7 @@ func Deal(terms Terms, write func(*Entry) error) (*Dealt, error) {
 	for seat := range Seat(Members) {
 		d.Secrets[seat] = Secrets{seat, masks.heldBy(seat), coins.heldBy(seat), veils.heldBy(seat)}
 	}
-	parameter, seed, salt := d.Charter.Parameter(d.Toss), drawKey(), drawKey()
+	parameter, seed, salt := d.Charter.Parameter(d.Toss), draw(), draw()
 	var hashes []xmss.Value
 	for leaf := range terms.Layout.Leaves {
 		const size = xmss.Chains * xmss.ValueSize

@@ -6,7 +6,7 @@ import (
 )
 
 func TestALeaverAndALaterLiarLackANewKeyOfEachKind(t *testing.T) {
-	dealt := must(Deal(Terms{Layout: Layout{Leaves: 1}}, func(*Entry) error { return nil }))
+	dealt := must(Deal(Terms{Layout: Layout{Leaves: 1}}, DrawKey, func(*Entry) error { return nil }))
 	for left := range Seat(Members) {
 		coins, veils := Keys{}, Keys{}
 		for seat, old := range dealt.Secrets {
@@ -35,7 +35,7 @@ func TestALeaverAndALaterLiarLackANewKeyOfEachKind(t *testing.T) {
 }
 
 func TestAProofNeedsTheKeysInCommonAndIsNoEcho(t *testing.T) {
-	s := must(Deal(Terms{Layout: Layout{Leaves: 1}}, func(*Entry) error { return nil })).Secrets
+	s := must(Deal(Terms{Layout: Layout{Leaves: 1}}, DrawKey, func(*Entry) error { return nil })).Secrets
 	proof := s[0].Masks.Prove(0, 1, Key{1})
 	if proof != s[1].Masks.Prove(0, 1, Key{1}) {
 		t.Error("a true proof fails")
@@ -46,7 +46,7 @@ func TestAProofNeedsTheKeysInCommonAndIsNoEcho(t *testing.T) {
 }
 
 func TestALaterMoveGivesAnEarlierLeaverNoKeyBack(t *testing.T) {
-	s := must(Deal(Terms{Layout: Layout{Leaves: 1}}, func(*Entry) error { return nil })).Secrets
+	s := must(Deal(Terms{Layout: Layout{Leaves: 1}}, DrawKey, func(*Entry) error { return nil })).Secrets
 	const leaver, nextLeaver, liar, stayer = 0, 1, 2, 3
 	truth := s[stayer].Reseated(leaver, 1).Reseated(nextLeaver, 2)
 	found := s[leaver].Reseated(leaver, 1).Reseated(nextLeaver, 2) // it has the second move's mask key

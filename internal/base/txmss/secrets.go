@@ -53,10 +53,10 @@ func drawKey() (k Key) {
 type Keys map[Seats]Key
 
 // drawKeys draws a key for each set of so many seats.
-func drawKeys(lacking int) Keys {
+func drawKeys(lacking int, draw func() Key) Keys {
 	keys := Keys{}
 	for _, set := range setsOf(lacking) {
-		keys[set] = drawKey()
+		keys[set] = draw()
 	}
 	return keys
 }

@@ -28,7 +28,7 @@ type round struct {
 
 func newRound() *round {
 	r := new(round)
-	r.Dealt = must(Deal(Terms{Layout: Layout{Leaves: 4}}, func(last *Entry) error { r.entry = last; return nil }))
+	r.Dealt = must(Deal(Terms{Layout: Layout{Leaves: 4}}, DrawKey, func(last *Entry) error { r.entry = last; return nil }))
 	return r.with(xmss.Message{1})
 }
 

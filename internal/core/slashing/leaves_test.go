@@ -26,7 +26,7 @@ type memoryKey struct {
 
 var leafKey = sync.OnceValue(func() *memoryKey {
 	k := new(memoryKey)
-	k.Dealt, _ = txmss.Deal(txmss.Terms{Layout: txmss.Layout{Leaves: 256}}, func(e *txmss.Entry) error {
+	k.Dealt, _ = txmss.Deal(txmss.Terms{Layout: txmss.Layout{Leaves: 256}}, txmss.DrawKey, func(e *txmss.Entry) error {
 		k.table = append(k.table, e)
 		return nil
 	})

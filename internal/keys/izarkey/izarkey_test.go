@@ -43,7 +43,7 @@ func deal() (c Certificate, dealt *txmss.Dealt, table []byte) {
 		identities = append(identities, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(seat)}, 32)))
 		terms.Identities[seat] = manifest.KeyOf(identities[seat])
 	}
-	dealt = must(txmss.Deal(terms, func(e *txmss.Entry) error {
+	dealt = must(txmss.Deal(terms, txmss.DrawKey, func(e *txmss.Entry) error {
 		table = e.Append(table)
 		return nil
 	}))

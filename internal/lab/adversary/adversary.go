@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
@@ -27,7 +29,7 @@ type Config struct {
 
 	// Under Izar, the gang has one member in each committee. So only our own leanXMSS keys matter.
 	IzarKey func(tbls.PublicKey) *izarkey.Holding
-	Tables  izarkey.Tables
+	Tables  Tables
 
 	FloodPause time.Duration // between a flood's bursts of about 100 frames; zero: 2 ms
 }
@@ -36,6 +38,11 @@ type Config struct {
 type Accomplice struct {
 	Identity ed25519.PrivateKey
 	Shares   slashing.Shares
+}
+
+// Tables has the tables of our leanXMSS keys. An izarkey.Tables is one.
+type Tables interface {
+	Leaf(*izarkey.Certificate, uint32) (*txmss.Entry, xmss.Path, error)
 }
 
 // glancesPerDeadline is how often an idle adversary checks whether a lie has begun or ended.
@@ -50,7 +57,7 @@ type adversary struct {
 	count      func(string)
 	floodPause time.Duration
 	izarKey    func(tbls.PublicKey) *izarkey.Holding
-	tables     izarkey.Tables
+	tables     Tables
 	random     *rand.Rand // for what the gang need not agree on
 
 	now     time.Time

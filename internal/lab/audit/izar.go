@@ -85,6 +85,9 @@ func (r *run) owing(s duty.Slot) []*validator {
 	return slices.DeleteFunc(slices.Clone(r.validators), func(v *validator) bool { return v.exited && r.network.UnderIzar(s) })
 }
 
+// SetAnchors tells a timeline that has no record in which epoch the first period of each leanXMSS key begins.
+func (t *Timeline) SetAnchors(anchors map[duty.ValidatorIndex]duty.Epoch) { t.anchors = anchors }
+
 // takeover is the first epoch of a generation, and the members of the one before.
 type takeover struct {
 	from   duty.Epoch

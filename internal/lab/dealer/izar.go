@@ -2,9 +2,9 @@ package dealer
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"os"
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
@@ -24,6 +24,7 @@ type XMSSOrder struct {
 	Identities        []ed25519.PrivateKey // of its members, in order
 	Layout            txmss.Layout
 	VRFFrom, VRFSlots uint64
+	Random            *rand.ChaCha8 // nil for a key that nobody can make again
 }
 
 // XMSSKey is a dealt leanXMSS key, with what each member holds of it.
@@ -41,8 +42,14 @@ func DealXMSS(order XMSSOrder) (*XMSSKey, error) {
 	if len(order.Identities) != txmss.Members {
 		return nil, fmt.Errorf("a leanXMSS key has %d members, and validator %d has %d", txmss.Members, order.Validator.Index, len(order.Identities))
 	}
-	var seed vrf.Seed
-	_, _ = rand.Read(seed[:]) // never fails
+	draw := txmss.DrawKey
+	if order.Random != nil {
+		draw = func() (key txmss.Key) {
+			_, _ = order.Random.Read(key[:]) // never fails
+			return key
+		}
+	}
+	seed := vrf.Seed(draw())
 	reveals, err := vrf.New(seed, order.VRFFrom, order.VRFSlots)
 	if err != nil {
 		return nil, err
@@ -54,7 +61,7 @@ func DealXMSS(order XMSSOrder) (*XMSSKey, error) {
 	for seat, identity := range order.Identities {
 		terms.Identities[seat] = manifest.KeyOf(identity)
 	}
-	dealt, err := txmss.Deal(terms, func(e *txmss.Entry) error {
+	dealt, err := txmss.Deal(terms, draw, func(e *txmss.Entry) error {
 		k.table = e.Append(k.table)
 		return nil
 	})
@@ -112,3 +119,15 @@ func (k *XMSSKey) ProvePossession(chainID uint64) ([]byte, error) {
 	}
 	return signature.Bytes(), nil
 }
+
+// Leaf is izarkey.Tables.Leaf, with no file.
+func (k *XMSSKey) Leaf(leaf uint32) (*txmss.Entry, xmss.Path, error) {
+	path, err := k.tree.Path(leaf)
+	if err != nil {
+		return nil, path, err
+	}
+	return txmss.ParseEntry((*[txmss.EntrySize]byte)(k.table[int(leaf)*txmss.EntrySize:])), path, nil
+}
+
+// Reveal is izarkey.Tables.Reveal, with no file.
+func (k *XMSSKey) Reveal(slot uint64) (*vrf.Proof, error) { return k.reveals.Prove(slot) }

@@ -48,7 +48,7 @@ func (c crossing) register(ctx context.Context) error {
 		return err
 	}
 	dir := filepath.Join(c.Dir, poolDir)
-	layout := layoutFor(c.Plan)
+	layout := chain.LayoutFor(c.Plan)
 	create := []string{
 		"create", "--planned", "--leaves", fmt.Sprint(layout.Leaves), "--width", fmt.Sprint(layout.Width),
 		"--guardian", filepath.Join(dir, guardianFile), "--guardian-password-file", filepath.Join(dir, passwordFile),

@@ -4,17 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
-	"math/bits"
 	"path/filepath"
-	"slices"
 	"sync"
 	"syscall"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
-	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/heze"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
@@ -31,39 +26,10 @@ import (
 // DealsXMSSKeys reports whether a plan's validators begin with leanXMSS keys, which are registered from genesis.
 func DealsXMSSKeys(plan *scenario.Plan) bool { return plan.HasIzar() && plan.IzarCapEther == 0 }
 
-// layoutFor returns the smallest key that lasts a whole run, with a leaf for each of its blocks and builders. Its anchor is zero.
-func layoutFor(plan *scenario.Plan) txmss.Layout {
-	// After a reshuffle, a proposer signs its preferences and auths again.
-	redraws := 1 + min(len(plan.Faults.Doing(scenario.Reshuffle)), 3)
-	layout := txmss.Layout{Width: uint16(min(mostBlocks(plan)*max(plan.BuildersListed(), 1)*redraws, math.MaxUint16))}
-	periods := uint32((plan.Slots-1)/plan.SlotsPerEpoch/txmss.PeriodEpochs + 1)
-	layout.Leaves = 1 << bits.Len32(periods*layout.PeriodLeaves())
-	return layout
-}
-
-// mostBlocks returns for how many blocks a key needs leaves in one period. Preferences are signed up to two epochs ahead.
-func mostBlocks(plan *scenario.Plan) int {
-	window := (txmss.PeriodEpochs + 2) * plan.SlotsPerEpoch
-	if plan.IzarCapEther > 0 { // the proposers then depend on the pool's plan
-		share := float64(min(plan.IzarCapEther/deposit.EtherToActivate, plan.Validators)) / float64(plan.Validators)
-		return int(txmss.WidthFor(share * plan.ProposalShare * float64(window)))
-	}
-	world, most, recent := chain.NewWorld(plan), 1, map[duty.ValidatorIndex][]int{}
-	for slot := *plan.IzarEpoch * plan.SlotsPerEpoch; slot < plan.Slots; slot++ {
-		for _, d := range world.Owed(world.FirstSlot() + duty.Slot(slot)) {
-			if d.Kind == duty.KindProposal {
-				recent[d.Validator] = append(slices.DeleteFunc(recent[d.Validator], func(old int) bool { return old <= slot-window }), slot)
-				most = max(most, len(recent[d.Validator]))
-			}
-		}
-	}
-	return most
-}
-
 // dealXMSSKeys gives each validator of a prepared run a leanXMSS key. Its first period begins with slot 0.
 // All operators must be down.
 func dealXMSSKeys(ctx context.Context, job Job) error {
-	plan, layout := job.Plan, layoutFor(job.Plan)
+	plan, layout := job.Plan, chain.LayoutFor(job.Plan)
 	say(job.Out, "Dealing leanXMSS keys of %d leaves for %d validators", layout.Leaves, plan.Validators)
 	public, err := dealer.LoadCluster(filepath.Join(job.Dir, clusterFile))
 	if err != nil {

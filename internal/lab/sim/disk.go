@@ -15,6 +15,7 @@ type volume struct {
 	*memdisk.Disk
 	vault  *sharedb.Contents // saved at once, and never changed in place
 	signed chain.Judge
+	spent  map[leafID]leafUse
 }
 
 // fork returns a copy, which answers for nothing that was signed from this one.

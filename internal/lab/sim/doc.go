@@ -31,8 +31,12 @@
 //     take up to a third of the deadline to build. No large block is excused, not even beside a liar. A liar that
 //     withholds also votes towards a leader alone, and takes its block body slowly.
 //   - 11,000,000,000: like the range from 9,000,000,000, and Heze comes with Gloas or up to two epochs later.
+//   - 12,000,000,000: like that range, with committees of four and no handover. Izar comes in one of the first three
+//     epochs, with real leanXMSS keys, and half of the runs reach their second period. No leaf may be used twice.
+//   - 13,000,000,000: the faults of the range from 4,000,000,000, and waves of restarts. Each operator has a keeper,
+//     which outlives most kills and proves what starts it can. It is simulated where its proof enters the driver.
 //
-// A quarter of the seeds, and half of those in the ranges from 3, 4 and 8,000,000,000 and of the odd ones from
+// A quarter of the seeds, and half of those in the ranges from 3, 4, 8 and 13,000,000,000 and of the odd ones from
 // 7,000,000,000, switch consensus off: each member signs whatever its own node shows, so only the plans and the store
 // prevent a slashing. Each operator has one to three beacon nodes, and always one clock that is right. A snapshot may
 // keep its old time. The check `unnoticed` holds each to the promised bound. Below 8,000,000,000 a snapshot is away for

@@ -94,7 +94,7 @@ func (s *simulation) judgeExtras() {
 			}
 			if d.Kind == duty.KindProposerPreferences {
 				able = func(members []uint32, proposal duty.Slot) bool {
-					return ableLate(s.preparers(d, members), proposal-1)
+					return ableLate(s.preparers(d, members), proposal-1) && s.hasLanes(d.Validator, members, proposal-1)
 				}
 			}
 			s.counts.Extras.add(d.Kind.String()+" owed", 1)

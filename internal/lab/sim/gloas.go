@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/builders"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -52,12 +51,12 @@ func (p *process) gloasBlock(q duty.Query) (_ duty.Value, bait bool, err error) 
 	view := p.view()
 	order := chain.GloasOrder{Network: p.network, Offer: view.BestOffer(q.Slot, market)}
 	contents, bait := view.GloasBlock(q, order)
-	block, err := builders.Value(p.network, contents)
+	block, err := p.blockFrom(contents, q)
 	if err != nil {
 		return nil, bait, err
 	}
 	block.PayloadGwei = order.Offer.Gwei
-	block.Staked = builders.Staked()
+	block.Staked = p.staked(q.Slot)
 	return block, bait, nil
 }
 
@@ -111,7 +110,8 @@ func (s *simulation) payloadVoteIsLate(d duty.Duty) bool {
 // owesPreferences reports whether a duty is a proposal under Gloas, which was known throughout the slot before.
 func (s *simulation) owesPreferences(d duty.Duty) bool {
 	known := d.Slot > s.world.FirstSlot() && !s.reshuffledSince(d.Slot-2, d.Slot)
-	return d.Kind == duty.KindProposal && s.network.UnderGloas(d.Slot) && known
+	redrawn := s.chain.EpochOf(d.Slot) == s.world.IzarEpoch() // gossip takes none for the upgrade's epoch
+	return d.Kind == duty.KindProposal && s.network.UnderGloas(d.Slot) && known && !redrawn
 }
 
 // preparers returns who holds a proposer's key in the slot before its proposal, given who holds it in that slot.

@@ -20,6 +20,7 @@ const (
 	Slashable     Check = "slashable"       // conflicting messages reached the chain, or could with the Byzantine shares
 	Overlap       Check = "overlap"         // former members signed, or could with the Byzantine shares, what was the new members' to sign
 	DoublePartial Check = "double-partial"  // an operator released conflicting partials from one disk
+	ReusedLeaf    Check = "reused-leaf"     // two uses of a leanXMSS leaf have a threshold, with the Byzantine share
 	NotDurable    Check = "not-durable"     // a partial left before the disk would remember it
 	OutsideWindow Check = "outside-window"  // a partial was made or released early or late, by the operator's own clock
 	SecondPlan    Check = "second-plan"     // two images of an honest operator wrote different plans for one validator and epoch
@@ -36,7 +37,7 @@ const (
 
 // Checks lists them all.
 var Checks = []Check{
-	Slashable, Overlap, DoublePartial, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart,
+	Slashable, Overlap, DoublePartial, ReusedLeaf, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart,
 	Unnoticed, WrongTarget, WrongSource, WrongHead, Disagreement, Missed, Crash,
 }
 
@@ -59,6 +60,7 @@ func (s *simulation) violate(c Check, format string, args ...any) {
 func (s *simulation) judge() {
 	s.happened = append(s.happened, s.outvotedFaults()...)
 	s.judgeSlashable(s.byzantine)
+	s.judgeLeaves(s.byzantine)
 	if s.consensusOff {
 		s.counts.ConsensusOff++
 	} else {
@@ -323,7 +325,9 @@ func (s *simulation) eligibility(wholeSlot bool) func(members []uint32, slot dut
 // timeline returns the audit's account of the run.
 func (s *simulation) timeline() *audit.Timeline {
 	clock, slots, faults := s.asRecord()
-	return must(audit.NewTimeline(clock, slots, s.world.Imports(s.endSlot(), 0), faults))
+	timeline := must(audit.NewTimeline(clock, slots, s.world.Imports(s.endSlot(), 0), faults))
+	timeline.SetAnchors(s.anchors)
+	return timeline
 }
 
 // asRecord returns the run as the audit's timeline reads it.

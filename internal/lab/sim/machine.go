@@ -19,6 +19,7 @@ type machine struct {
 	rolledBack bool                     // its disk is an old image, or comes from one
 	promised   bool                     // it has signed a handover of its shares
 
+	keeper     *keeper // of the main process, or nil
 	volume     *volume
 	backups    []backup // one from before each write
 	main, twin *process
@@ -72,10 +73,12 @@ func (m *machine) begin(f *fault) {
 		m.rolledBack = true
 	}
 	m.at(milliseconds(f.ToMS), func() { m.end(f) })
+	m.keeper.watch(f)
 
 	switch {
 	case f.snapshot:
 		m.suspended, m.main, m.volume = m.main, nil, m.volume.fork()
+		m.keeper = m.newKeeper()
 		m.suspended.suspend()
 		m.suspended.rollback = m.suspended.describeRollback(f)
 		if f.carriesOn {
@@ -85,10 +88,14 @@ func (m *machine) begin(f *fault) {
 	case f.Do == scenario.Kill:
 		m.main.kill()
 		m.main = nil
+		if !f.sparesKeeper {
+			m.keeper = m.newKeeper()
+		}
 		m.backUp(m.volume)
 		m.damageDisk(f.Details)
 	case f.Do == scenario.Twin && m.twin == nil:
 		m.twin = m.launch(m.volume.fork())
+		m.twin.keeper = m.newKeeper()
 	}
 }
 
@@ -104,10 +111,13 @@ func (s *script) asJudged(f scenario.Fault) scenario.Fault {
 func (m *machine) end(f *fault) {
 	m.log("operator %d: %s ends", m.id, f.name())
 	m.active = slices.DeleteFunc(m.active, func(other *fault) bool { return other == f })
+	m.keeper.watch(f)
 	switch {
 	case f.snapshot:
 		m.main.kill()
 		m.main, m.volume, m.suspended = m.suspended, m.suspended.volume, nil
+		m.keeper = m.main.keeper
+		m.keeper.forget() // since the clock is set
 		m.rollBack()
 		m.keepOldTime(f, m.now-m.main.suspendedAt)
 		if m.main.resume(); m.dead() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -27,10 +28,11 @@ type evidence struct {
 	ballots            []*ballot
 	ballotFor          map[statement]*ballot
 	partials           map[tbls.Point]signerState
-	landed             map[duty.Duty]bool      // by taskOf
-	orphaned           map[duty.Duty]bool      // proposals that came in time, on an old parent
-	headNamed          map[duty.Duty]duty.Root // by the first attestation that landed
-	selfBuilt          map[duty.Duty]duty.Root // the block that each envelope is owed for
+	leafUses           map[leafID]map[leafUse][]cluster.OperatorID // who has released a partial for each
+	landed             map[duty.Duty]bool                          // by taskOf
+	orphaned           map[duty.Duty]bool                          // proposals that came in time, on an old parent
+	headNamed          map[duty.Duty]duty.Root                     // by the first attestation that landed
+	selfBuilt          map[duty.Duty]duty.Root                     // the block that each envelope is owed for
 }
 
 // decision is what one member took to its signer.
@@ -94,7 +96,8 @@ type signerState struct {
 func newEvidence() evidence {
 	return evidence{
 		ballotFor: map[statement]*ballot{}, partials: map[tbls.Point]signerState{},
-		landed: map[duty.Duty]bool{}, orphaned: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{}, selfBuilt: map[duty.Duty]duty.Root{},
+		leafUses: map[leafID]map[leafUse][]cluster.OperatorID{},
+		landed:   map[duty.Duty]bool{}, orphaned: map[duty.Duty]bool{}, headNamed: map[duty.Duty]duty.Root{}, selfBuilt: map[duty.Duty]duty.Root{},
 	}
 }
 
@@ -239,31 +242,38 @@ func (p *process) checkWindow(verb string, k duty.Kind, s duty.Slot) {
 	}
 }
 
+func (p *process) observeBLSRelease(f *wire.Partials) {
+	var states []signerState
+	for _, signature := range f.Signatures {
+		states = append(states, p.partials[signature.Point])
+	}
+	p.observeRelease(f.Instance, f.Message, states)
+}
+
 // observeRelease sees the partials that leave an operator, whether or not they arrive.
-func (p *process) observeRelease(f *wire.Partials) {
-	p.checkWindow("released", f.Instance.Kind, f.Instance.Slot)
-	if k := f.Instance.Kind; k != duty.KindAttestation && k != duty.KindProposal {
+func (p *process) observeRelease(id wire.Instance, m duty.Message, states []signerState) {
+	p.checkWindow("released", id.Kind, id.Slot)
+	if k := id.Kind; k != duty.KindAttestation && k != duty.KindProposal {
 		return
 	}
-	if early := p.world.Start(f.Instance.Slot) - p.now; early > maxSkew && !p.byzantine[uint32(p.id)] {
-		p.violate(BeforeItsSlot, "operator %d released a partial %v before slot %d truly began", p.id, early, f.Instance.Slot)
+	if early := p.world.Start(id.Slot) - p.now; early > maxSkew && !p.byzantine[uint32(p.id)] {
+		p.violate(BeforeItsSlot, "operator %d released a partial %v before slot %d truly began", p.id, early, id.Slot)
 	}
 	p.trigger(afterRelease, p.weather.Delay)
 	durable, err := slashing.Read(p.volume.Durable())
-	for _, signature := range f.Signatures {
-		made := p.partials[signature.Point]
+	for _, made := range states {
 		v := made.generation
-		if watermark := durable[v.PublicKey]; !covers(watermark, f.Message) {
+		if watermark := durable[v.PublicKey]; !covers(watermark, m) {
 			p.violate(NotDurable, "operator %d released validator %d's %v while a power cut would leave it %+v (error: %v)",
-				p.id, v.Index, described{f.Message}, watermark, err)
+				p.id, v.Index, described{m}, watermark, err)
 		}
-		if offence := p.volume.signed.Hear(v.Index, f.Message); offence != "" {
-			p.violate(DoublePartial, "operator %d lost no disk, yet released a %s: validator %d's %v", p.id, offence, v.Index, described{f.Message})
+		if offence := p.volume.signed.Hear(v.Index, m); offence != "" {
+			p.violate(DoublePartial, "operator %d lost no disk, yet released a %s: validator %d's %v", p.id, offence, v.Index, described{m})
 		}
-		b := p.ballot(v.Index, f.Message)
+		b := p.ballot(v.Index, m)
 		us := signer{int(v.Generation), p.id}
 		if _, released := b.signers[us]; !released {
-			p.log("operator %d: releases for validator %d %v", p.id, v.Index, described{f.Message})
+			p.log("operator %d: releases for validator %d %v", p.id, v.Index, described{m})
 			b.signers[us] = release{at: p.now, forgetful: made.forgetful}
 		}
 	}
@@ -279,7 +289,7 @@ func covers(watermark duty.Watermark, m duty.Message) bool {
 
 func (s *simulation) observeSubmission(done duty.Signed) {
 	v, m := s.keys.Cluster.Validator(done.Duty.Validator), done.Message
-	if !s.verify(v, m, done.Signature) {
+	if !s.isValid(v, done) {
 		return
 	}
 	if k := m.Kind(); k != duty.KindAttestation && k != duty.KindProposal {
@@ -302,6 +312,8 @@ func (s *simulation) observeSubmission(done duty.Signed) {
 		s.landed[task] = true
 		if vote, attests := m.(duty.Attestation); attests {
 			s.headNamed[task] = cmp.Or(s.headNamed[task], vote.Head)
+		}
+		if task.Kind == duty.KindAttestation && done.LeafSignature == nil {
 			s.pool.Add(task.Slot, v.Index, m, done.Signature)
 		}
 	}
@@ -335,9 +347,9 @@ func (p *process) traceEvent(event engine.Event) {
 	case engine.Received:
 		text = fmt.Sprintf("from %d: %s", e.From, describeFrame(e.Frame))
 	case engine.Head, engine.Duties:
-		text = fmt.Sprintf("%T %v", e, e)
+		text = fmt.Sprintf("%s %v", reflect.TypeOf(e).Name(), e)
 	default:
-		text = fmt.Sprintf("%T", e)
+		text = reflect.TypeOf(e).Name() // with no package, so that a trace outlasts a move of the code
 	}
 	p.log("operator %d: %s", p.id, text)
 }
@@ -353,6 +365,8 @@ func describeFrame(encoded []byte) string {
 			f.Instance.Committee[:2], f.Instance.Slot, f.Instance.Kind, types[min(int(f.Type), len(types)-1)], f.Digest[:4], f.Round, describeReports(f.Reports))
 	case *wire.Partials:
 		return fmt.Sprintf("%x: %d partials on %v", f.Instance.Committee[:2], len(f.Signatures), described{f.Message})
+	case *wire.LeafPartials:
+		return fmt.Sprintf("%x: %d leanXMSS partials on %v", f.Instance.Committee[:2], len(f.Partials), described{f.Message})
 	}
 	return fmt.Sprintf("%T %v", frame, frame)
 }

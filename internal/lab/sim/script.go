@@ -28,10 +28,11 @@ type fault struct {
 	ambush   ambush // the fault lies in wait from FromMS, and keeps its length
 	snapshot bool   // of a kill: another process runs meanwhile, and then this one carries on as it was
 	// oldTimeMS is for how long a resumed snapshot goes on from the wall time at which it was taken. Zero: its clock is set at once.
-	oldTimeMS int64
-	carriesOn bool // the process that runs meanwhile has not restarted
-	slewed    bool // its clock then catches up in steps too small to notice
-	shift     int  // of a redraw: by how many slots the attesters move
+	oldTimeMS    int64
+	carriesOn    bool // the process that runs meanwhile has not restarted
+	slewed       bool // its clock then catches up in steps too small to notice
+	sparesKeeper bool // of a kill: only the worker dies
+	shift        int  // of a redraw: by how many slots the attesters move
 }
 
 // ambush is the moment that a fault waits for.
@@ -59,6 +60,9 @@ func (s *script) String() string {
 	}
 	if s.plan.HezeEpoch != nil {
 		text += fmt.Sprintf(", Heze from epoch %d", *s.plan.HezeEpoch)
+	}
+	if s.plan.HasIzar() {
+		text += fmt.Sprintf(", Izar from epoch %d", *s.plan.IzarEpoch)
 	}
 	return text
 }
@@ -99,6 +103,8 @@ func drawScript(seed uint64) *script {
 		a.writeRollbacks(target)
 	case inRange(seed, firstFinalitySeed):
 		a.writeFinality(target)
+	case inRange(seed, firstKeeperSeed):
+		a.writeKeepers(target)
 	case drawsFrom(seed, firstClockSeed):
 		a.writeClocks(target)
 	case drawsFrom(seed, firstRestoreSeed):
@@ -107,6 +113,9 @@ func drawScript(seed uint64) *script {
 		a.writeTargets(target)
 	default:
 		a.writeMixture(target)
+	}
+	if a.plan.HasIzar() {
+		a.handover = nil
 	}
 
 	a.plan.Faults = nil
@@ -121,7 +130,7 @@ func drawScript(seed uint64) *script {
 // The seeds come in ranges of one length, and each range draws its own kinds of trouble.
 const (
 	rangeLength = 1_000_000_000
-	ranges      = firstHezeSeed/rangeLength + 1
+	ranges      = firstKeeperSeed/rangeLength + 1
 )
 
 // inRange reports whether a seed is in the range that begins at first.
@@ -129,7 +138,8 @@ func inRange(seed, first uint64) bool { return seed >= first && seed < first+ran
 
 // aimed reports whether a seed is in a range that attacks the recovery, with small committees and no extra duties.
 func aimed(seed uint64) bool {
-	return drawsFrom(seed, firstClockSeed) || drawsFrom(seed, firstRestoreSeed) || inRange(seed, firstFinalitySeed)
+	return drawsFrom(seed, firstClockSeed) || drawsFrom(seed, firstRestoreSeed) ||
+		inRange(seed, firstFinalitySeed) || inRange(seed, firstKeeperSeed)
 }
 
 // writeMixture draws from every kind of trouble.
@@ -183,6 +193,10 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 		addEthereum(s)
 		addGloas(s)
 		addHeze(s)
+	} else if inRange(seed, firstIzarSeed) {
+		addEthereum(s)
+		addGloas(s)
+		addIzar(s)
 	} else if inRange(seed, firstBodySeed) {
 		addBody(s)
 	} else if inRange(seed, firstTargetSeed) {

@@ -141,6 +141,26 @@ func TestPromisesHoldAcrossTheHezeFork(t *testing.T) {
 	runSeeds(t, firstHezeSeed, 2, 1)
 }
 
+func TestPromisesHoldUnderIzar(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	total := runSeeds(t, firstIzarSeed, 4, 1)
+	if total.Required == 0 || total.Extras["leaf partials"] == 0 {
+		t.Errorf("these seeds test too little:\n%v", total)
+	}
+}
+
+func TestPromisesHoldWhenKeepersProveStarts(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	total := runSeeds(t, firstKeeperSeed, 8, 1)
+	for _, fault := range []string{"proven start", "start after an absence", "start with no proof", "kill stale"} {
+		if total.Faults[fault] == 0 {
+			t.Errorf("these seeds have no %s:\n%v", fault, total)
+		}
+	}
+}
+
 // In these seeds a member whose clock was far ahead once asked a caching node too early. The node kept that answer.
 func TestAWrongClockDoesNotSpoilACachingNode(t *testing.T) {
 	t.Parallel()
@@ -153,7 +173,7 @@ func TestTheRangesTakeTurns(t *testing.T) {
 	seed := EveryRange(rangeLength - 1)
 	for i, first := range []uint64{
 		0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed, firstEthereumSeed,
-		firstFinalitySeed, firstUptimeSeed, firstGloasSeed, firstBodySeed, firstHezeSeed,
+		firstFinalitySeed, firstUptimeSeed, firstGloasSeed, firstBodySeed, firstHezeSeed, firstIzarSeed, firstKeeperSeed,
 	} {
 		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
 			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
@@ -166,7 +186,7 @@ func TestOneSeedGivesOneTrace(t *testing.T) {
 	var last []byte
 	for _, seed := range []uint64{
 		0, 1, 2, 3, firstBusySeed + 2, firstHandoverSeed + 1, firstClockSeed + 1, firstRestoreSeed + 1,
-		firstTargetSeed + 1, firstEthereumSeed + 1,
+		firstTargetSeed + 1, firstEthereumSeed + 1, firstIzarSeed + 1, firstKeeperSeed + 1,
 	} {
 		var first, second bytes.Buffer
 		Run(seed, &first)
@@ -303,6 +323,9 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 
 		// Three snapshots of 5.4 s slept through the step that put their clocks right, and woke in the next epoch.
 		"a snapshot does not sleep through its correction": 8_907_400_478,
+
+		// An epoch's first block has the nodes list the attesters again. Coin shares that came meanwhile were once dropped.
+		"coin shares outlast a withdrawn list of duties": firstIzarSeed + 7,
 
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
