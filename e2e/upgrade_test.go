@@ -25,17 +25,15 @@ type edit struct{ file, pattern, replacement string }
 // It is also the worked example of docs/formats.md.
 var (
 	changeAFrame = []edit{
-		{"base/p2p/hello.go", `\tVersion = 11\n`, "\tVersion = 12\n"},
 		{"core/wire/frame.go", `tagPartials +byte = 20\n`, "tagPartials byte = 64\n"},
 		{"core/wire/frame.go", `type Partials struct {`, "$0\nAttempt uint32"},
-		{"core/wire/frame.go", `func \(f \*Partials\) code\(`, "func (f *Partials) codeV11("},
-		{"core/wire/frame.go", `case tagPartials:`, "case tagPartialsV11:\nreturn new(partialsV11)\n$0"},
-		{"core/wire/coder.go", `return f, sent, nil`, "return fromVersion11(f), sent, nil"},
+		{"core/wire/frame.go", `func \(f \*Partials\) code\(`, "func (f *Partials) codeEarlier("},
+		{"core/wire/frame.go", `case tagPartials:`, "case tagEarlierPartials:\nreturn new(earlierPartials)\n$0"},
+		{"core/wire/coder.go", `return f, sent, nil`, "return fromEarlierLayout(f), sent, nil"},
 	}
-	speakVersion11 = []edit{
-		{"node/operator/links.go", `import \(`, "$0\n\"github.com/splitkey/splitkey/internal/core/wire\""},
+	speakTheEarlierLayout = []edit{
 		{"node/operator/links.go", `l\.Links\.Send\(p2p\.ID\(to\), frame\)`,
-			"if l.VersionOf(p2p.ID(to)) < 12 { frame = wire.InVersion11(frame) }; $0"},
+			"if !l.Links.Knows(p2p.ID(to), 64) { frame = wire.InEarlierLayout(frame) }; $0"},
 	}
 	changeTheStore = []edit{
 		{"core/slashing/log.go", `StoreVersion = 4`, "StoreVersion = 5"},
@@ -51,7 +49,7 @@ var upgradeSeed = flag.String("upgrade-seed", "1", "the seed of the rolling upgr
 func TestARollingUpgradeMissesNoEligibleDuty(t *testing.T) {
 	tier.Toolchain(t)
 	t.Parallel()
-	r := startUpgrade(t, slices.Concat(changeAFrame, speakVersion11, changeTheStore))
+	r := startUpgrade(t, slices.Concat(changeAFrame, speakTheEarlierLayout, changeTheStore))
 	report := r.held()
 	x := report.Extras
 	for kind, n := range map[string]record.Group{

@@ -54,6 +54,9 @@ type Config struct {
 	Relays   Relays          // nil uses none, and is none
 	Timeout  time.Duration   // the time scale of waits and retries: a quarter of a slot
 	Log      *slog.Logger    // nil discards
+	// NewTags are the first bytes of the frames that we know, and that a peer may not. Each link announces them.
+	// Such a frame leaves only on a link whose other end has announced its tag too, and is otherwise dropped.
+	NewTags []byte
 	// Overdue is asked each time that a frame is about to leave, and has it dropped. It must not block. Nil drops none.
 	Overdue func(frame []byte) bool
 	// HasTime reports whether a frame could bear it if its loss were repaired half a second later than usual.
@@ -82,8 +85,10 @@ type Links interface {
 	// the same identity. A faulty list changes nothing.
 	SetPeers([]Peer) error
 	// VersionOf returns the version of a peer's build, or 0 while the peer has no link.
-	// A frame that a version brought in may be sent only to a peer that has that version, or a later one.
 	VersionOf(peer ID) int
+	// Knows reports whether a peer has a link, and has announced one of the NewTags. It never waits.
+	// The peer may come back as another release at any time, so ask for each use.
+	Knows(peer ID, tag byte) bool
 	// WaitingDials counts the dials that are due, and wait for our processor.
 	WaitingDials() int
 	// Need says that a peer's link is needed at a time. Of the waiting dials, those that are needed soonest go first.
@@ -100,7 +105,7 @@ type Stats struct {
 	Unlinked          []ID   `json:"unlinked,omitempty"`            // peers with no link, or with one that has stopped answering
 	Twins             []ID   `json:"twins,omitempty"`               // peers whose identity two live processes hold
 	SelfTwinReporters []ID   `json:"self_twin_reporters,omitempty"` // peers that say so of us; any one of them may be lying
-	Dropped           uint64 `json:"frames_dropped"`                // not sent: no room, too old, or no such peer
+	Dropped           uint64 `json:"frames_dropped"`                // not sent: no room, too old, unknown to the peer, or no such peer
 	Oversize          uint64 `json:"frames_oversize"`               // received and skipped
 
 	Relayed     []ID          `json:"relayed,omitempty"` // linked peers that we reach only through forwarders

@@ -25,36 +25,37 @@ const (
 // certified is a key with its certificate. Both are public.
 type certified struct {
 	key         ed25519.PublicKey
+	announced   tagSet
 	certificate []byte
 }
 
 // lastCertified spares each of a pool's thousands of calls a sixth of its cost.
 var lastCertified atomic.Pointer[certified]
 
-func certificateOf(identity ed25519.PrivateKey) ([]byte, error) {
+func certificateOf(identity ed25519.PrivateKey, announced tagSet) ([]byte, error) {
 	key, _ := identity.Public().(ed25519.PublicKey)
-	if last := lastCertified.Load(); last != nil && last.key.Equal(key) {
+	if last := lastCertified.Load(); last != nil && last.key.Equal(key) && last.announced == announced {
 		return last.certificate, nil
 	}
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: announced.subject()}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key, identity)
 	if err == nil {
-		lastCertified.Store(&certified{key, certificate})
+		lastCertified.Store(&certified{key, announced, certificate})
 	}
 	return certificate, err
 }
 
 // newTLSConfig returns a configuration that takes any certificate. Every handshake must pin it first.
-func newTLSConfig(identity ed25519.PrivateKey) (*tls.Config, error) {
-	certificate, err := certificateOf(identity)
+func newTLSConfig(identity ed25519.PrivateKey, announced ...byte) (*tls.Config, error) {
+	certificate, err := certificateOf(identity, setOf(announced))
 	if err != nil {
 		return nil, fmt.Errorf("making a certificate of our identity: %w", err)
 	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: identity}},
-		// A certificate only carries a key. TLS proves that the other side
-		// holds it, and pin says which key it must be.
+		// A certificate only carries a key and an announcement. TLS proves that the other side
+		// holds the key, and pin says which key it must be.
 		InsecureSkipVerify:          true,
 		ClientAuth:                  tls.RequireAnyClientCert,
 		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768},

@@ -27,6 +27,7 @@ type link struct {
 	conn        *tls.Conn
 	incarnation uint64
 	version     int    // the peer's, which may be later than ours
+	announced   tagSet // the new tags that the peer knows
 	serial      header // the peer's serial when this link came up
 
 	ctx  context.Context // ends when the link is dropped
@@ -62,6 +63,9 @@ func newLink(p *peer, s *socket, conn *tls.Conn, incarnation uint64) *link {
 }
 
 func (l *link) send(e entry) {
+	if l.withholds(e.frame) {
+		return
+	}
 	if l.flow != nil && l.flow.Send(e.frame, e.sent) {
 		return // the flow finds out whether the peer is there
 	}
@@ -177,7 +181,7 @@ func (l *link) fill(record []byte) (filled, rest []byte, goodbye bool) {
 		if signal == 0 {
 			frame = l.queue.pop().frame
 		}
-		if l.peer.network.dropsOverdue(frame) {
+		if l.withholds(frame) || l.peer.network.dropsOverdue(frame) { // it may have been queued for another link
 			continue
 		}
 		if signal != 0 {

@@ -281,6 +281,8 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	}
 }
 
+func (*process) Knows(cluster.OperatorID, byte) bool { return true }
+
 func (p *process) Twinned() bool               { return false }
 func (p *process) Contents() *sharedb.Contents { return p.shares }
 

@@ -2,10 +2,8 @@ package wire_test
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -107,17 +105,6 @@ func TestEveryFrameRoundTrips(t *testing.T) {
 		checkRoundTrip(t, stamp, f)
 	}
 	checkRoundTrip(t, time.UnixMilli(-1), &wire.ReportRequest{}) // a clock that was never set must still be able to say so
-}
-
-// A build that changed a frame and kept its version would link to older builds, which would take it for Byzantine.
-func TestFramesChangeOnlyWithTheVersion(t *testing.T) {
-	hash := sha256.New()
-	for _, f := range samples() {
-		hash.Write(wire.Encode(stamp, f))
-	}
-	if got := fmt.Sprintf("version %d: %.8x", p2p.Version, hash.Sum(nil)); got != "version 11: 234ccaaa37172875" {
-		t.Errorf("got %q. If a frame has changed, raise p2p.Version; then put the new line here", got)
-	}
 }
 
 func TestFullestFramesAreSmall(t *testing.T) {

@@ -193,6 +193,8 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	n.after(hop, func() { n.nodes[to-1].driver.Receive(p.node.id, encoded) })
 }
 
+func (*process) Knows(cluster.OperatorID, byte) bool { return true }
+
 func (p *process) Twinned() bool               { return false }
 func (p *process) Contents() *sharedb.Contents { return p.shares }
 

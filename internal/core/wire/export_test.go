@@ -1,0 +1,4 @@
+package wire
+
+// Reads reports whether a tag is that of a frame.
+func Reads(tag byte) bool { return blanks[tag] != nil }
