@@ -35,6 +35,11 @@ type liveness struct {
 	Alive bool `json:"alive"`
 }
 
+// cancellation is the result of `status --cancel-stop`.
+type cancellation struct {
+	Cancelled bool `json:"cancelled"` // no absence is reserved now
+}
+
 func statusCommand(o *options) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -47,7 +52,9 @@ and a problem that does not pass by itself.`,
 	// Says whether an absence would cost a duty. Off, since its exit code then means that, and not health. Turn it on
 	// before planned work. Its gain was not measured: journal/decisions/own-faults.md.
 	canStop := cmd.Flags().Bool("can-stop", false,
-		"say whether the operator can be stopped now; exit 1 if it should wait")
+		"say whether the operator can be stopped now, and if so reserve that with its fellows; exit 1 if it should wait")
+	dryRun := cmd.Flags().Bool("dry-run", false, "with --can-stop, reserve nothing, as a monitor should")
+	cancelStop := cmd.Flags().Bool("cancel-stop", false, "give up the reservation that --can-stop has made")
 	absence := cmd.Flags().Duration("for", time.Minute, "with --can-stop, how long the operator would be away")
 	// Spares the restarts that a check of readiness would cause while a beacon node is down. Off, since it hides every
 	// other fault. Turn it on in a container's health check. Its gain was not measured: journal/decisions/release.md.
@@ -56,13 +63,15 @@ and a problem that does not pass by itself.`,
 	cli.Returns[monitor.StopAdvice](cmd)
 	cli.Returns[cli.List[tracker.Duty]](cmd)
 	cli.Returns[liveness](cmd)
+	cli.Returns[cancellation](cmd)
 	slot := cmd.Flags().String("slot", "", "show the timelines of this slot's duties")
 	validator := cmd.Flags().String("validator", "",
 		"show the timelines of the duties of the validator with this `INDEX`")
 	cli.Check(cmd, "slot", numberOrEmpty(slot))
 	cli.Check(cmd, "validator", numberOrEmpty(validator))
-	cmd.MarkFlagsMutuallyExclusive("can-stop", "alive", "slot")
-	cmd.MarkFlagsMutuallyExclusive("can-stop", "alive", "validator")
+	cmd.MarkFlagsMutuallyExclusive("can-stop", "cancel-stop", "alive", "slot")
+	cmd.MarkFlagsMutuallyExclusive("can-stop", "cancel-stop", "alive", "validator")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "cancel-stop")
 	cmd.RunE = o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
 		defer cancel()
@@ -71,8 +80,19 @@ and a problem that does not pass by itself.`,
 			cli.Return(cmd, liveness{Alive: err == nil})
 			return err
 		}
+		if *cancelStop {
+			if err := client.CancelStop(ctx); err != nil {
+				return err
+			}
+			cli.Show(cmd, cancellation{Cancelled: true}, func(cmd *cobra.Command, _ cancellation) { cli.Say(cmd, "No absence is reserved now.") })
+			return nil
+		}
 		if *canStop {
-			advice, err := client.CanStop(ctx, *absence)
+			ask := client.ReserveStop
+			if *dryRun {
+				ask = client.CanStop
+			}
+			advice, err := ask(ctx, *absence)
 			if err != nil {
 				return err
 			}
@@ -127,6 +147,12 @@ func showStopAdvice(cmd *cobra.Command, advice monitor.StopAdvice, absence time.
 	cli.Show(cmd, advice, func(cmd *cobra.Command, advice monitor.StopAdvice) {
 		if advice.CanStop {
 			cli.Say(cmd, "Yes: the operator can be away for %v from now.", absence)
+			if advice.ReservedMS > 0 {
+				cli.Say(cmd, "That is reserved with its fellows. Stop it within %v, or ask again. "+
+					"If you change your mind, run `splitkey status --cancel-stop`.", inSeconds(advice.ReservedMS))
+			} else {
+				cli.Say(cmd, "Nothing is reserved by this answer.")
+			}
 		}
 		for _, line := range slices.Concat(advice.Against, advice.Notes) {
 			cli.Say(cmd, "%s", cli.Printable(line))
@@ -136,6 +162,27 @@ func showStopAdvice(cmd *cobra.Command, advice monitor.StopAdvice, absence time.
 		return cli.Unhealthy.Errorf("do not stop the operator for %v now", absence)
 	}
 	return nil
+}
+
+func inSeconds(ms int64) time.Duration {
+	return (time.Duration(ms) * time.Millisecond).Round(time.Second)
+}
+
+// reservationsOf returns a row, unless nobody has reserved an absence.
+func reservationsOf(v monitor.Overview) (rows []string) {
+	var holders []string
+	if v.ReservedMS > 0 {
+		holders = append(holders, fmt.Sprintf("ours for %v", inSeconds(v.ReservedMS)))
+	}
+	for _, p := range v.Peers {
+		if p.ReservedMS > 0 && p.Linked {
+			holders = append(holders, fmt.Sprintf("%s's for %v", cli.Printable(p.Name), inSeconds(p.ReservedMS)))
+		}
+	}
+	if len(holders) == 0 {
+		return nil
+	}
+	return []string{"Absences\treserved: " + strings.Join(holders, ", ")}
 }
 
 // withOperator returns the action of a command that speaks to the running operator.
@@ -205,6 +252,7 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 			rows = append(rows, "\t"+cli.Printable(p.String()))
 		}
 	}
+	rows = append(rows, reservationsOf(v)...)
 	rows = append(rows, "Datagrams\t"+datagramsOf(v.Links))
 	rows = append(rows, "Restarts\t"+describeStamps(v.Status))
 	rows = append(rows, "Releases\t"+v.Releases)

@@ -37,4 +37,5 @@ Only new tags are announced and checked. To announce all would let a release ret
 ## What it costs
 
 No duty. The name stands twice in a certificate, so a handshake grows by at most some 150 bytes each way. A frame costs one test of a bit.
+Two real programs of `3fefb753` ran in a committee with two new ones, one of which reserved an absence. They counted no malformed frame and no fault, and stayed ready.
 The pins of the 19 tags in `wire/tags_test.go` were also run against the code of `3fefb753`, and pass there.

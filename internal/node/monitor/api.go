@@ -36,9 +36,9 @@ func routes(op Operator) *http.ServeMux {
 		}))
 	}, "slot", "validator")
 	get(canStopPath, func(w http.ResponseWriter, r *http.Request) {
-		absence, err := time.ParseDuration(r.URL.Query().Get("for"))
-		if err != nil || absence <= 0 {
-			http.Error(w, "say how long the operator would be away, such as for=90s", http.StatusBadRequest)
+		absence, err := absenceIn(r)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
 		upcoming, err := op.Upcoming(r.Context())

@@ -14,6 +14,8 @@ type StopAdvice struct {
 	CanStop bool     `json:"can_stop"`
 	Against []string `json:"against"` // each reason to wait, with what to wait for
 	Notes   []string `json:"notes"`
+	// ReservedMS is for how long the fellows hear no, unless the operator is back sooner. It is 0 if this answer reserves nothing.
+	ReservedMS int64 `json:"reserved_ms"`
 }
 
 // planningSlots is how many of an epoch's first slots it takes to write its plans.

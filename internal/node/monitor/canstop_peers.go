@@ -21,8 +21,9 @@ import (
 
 // reliance gathers the validators that may need us.
 type reliance struct {
-	needUs, unproven map[duty.ValidatorIndex]bool
-	failing          map[p2p.ID]bool // the peers that make the first sort need us
+	needUs, reserved, unproven map[duty.ValidatorIndex]bool
+	failing                    map[p2p.ID]bool             // the peers that make the first sort need us
+	leaving                    map[cluster.OperatorID]bool // those that may leave, and so make the second sort need us
 }
 
 func (r *review) weighPeers(a *StopAdvice, upcoming engine.Upcoming, absence time.Duration) {
@@ -35,9 +36,10 @@ func (r *review) weighPeers(a *StopAdvice, upcoming engine.Upcoming, absence tim
 			r.nameAll(slices.Sorted(maps.Keys(found.failing))))
 	case len(failing) > 0 && r.Cluster == nil:
 		a.against("It is not known which validators need us. Wait for these peers: %s.", r.nameAll(failing))
-	case len(failing) > 0 && len(found.unproven) == 0:
+	case len(failing) > 0 && len(found.unproven)+len(found.reserved) == 0:
 		a.note("These peers are failing, but no validator that signs now needs us for that: %s.", r.nameAll(failing))
 	}
+	r.weighReservations(a, found)
 	if len(found.unproven) > 0 {
 		a.against("It is not known whether %s would go on without us: we have not seen enough other members attest "+
 			"with those shares of late. Ask again after the next attestation with them, as a rule within two epochs.",
@@ -150,7 +152,10 @@ func (r *review) weighForwarding(a *StopAdvice) {
 }
 
 func (r *review) findReliance(upcoming engine.Upcoming, absence time.Duration) reliance {
-	found := reliance{map[duty.ValidatorIndex]bool{}, map[duty.ValidatorIndex]bool{}, map[p2p.ID]bool{}}
+	found := reliance{
+		needUs: map[duty.ValidatorIndex]bool{}, reserved: map[duty.ValidatorIndex]bool{}, unproven: map[duty.ValidatorIndex]bool{},
+		failing: map[p2p.ID]bool{}, leaving: map[cluster.OperatorID]bool{},
+	}
 	if r.Cluster == nil {
 		return found
 	}
@@ -164,7 +169,7 @@ func (r *review) findReliance(upcoming engine.Upcoming, absence time.Duration) r
 		if first > r.Chain.EpochOf(last+1) || r.Cluster.During(v.Index, first) != v {
 			continue // these shares sign nothing while we are away
 		}
-		gone, failing, unproven := r.weighMembers(v, peers)
+		gone, failing, leaving, unproven := r.weighMembers(v, peers)
 		switch f := v.Committee().F(); {
 		case gone > f && !r.halted(): // it stops anyway; but under a halt the peers may only seem to fail
 		case len(failing) >= f:
@@ -172,7 +177,14 @@ func (r *review) findReliance(upcoming engine.Upcoming, absence time.Duration) r
 			for _, id := range failing {
 				found.failing[p2p.ID(id)] = true
 			}
-		case len(failing)+unproven >= f && (!upcoming.Inactive[v.Index] || r.Omitted > 0):
+		case upcoming.Inactive[v.Index] && r.Omitted == 0: // it has no duty to lose
+		case len(failing)+len(leaving)+unproven < f:
+		case len(leaving) > 0:
+			found.reserved[v.Index] = true
+			for _, id := range leaving {
+				found.leaving[id] = true
+			}
+		default:
 			found.unproven[v.Index] = true
 		}
 	}
@@ -183,7 +195,7 @@ func (r *review) findReliance(upcoming engine.Upcoming, absence time.Duration) r
 // Those that are gone are among the failing, and surely do nothing for this validator.
 func (r *review) weighMembers(
 	v *cluster.Validator, peers map[cluster.OperatorID]Peer,
-) (gone int, failing []cluster.OperatorID, unproven int) {
+) (gone int, failing, leaving []cluster.OperatorID, unproven int) {
 	seen, sighted := r.sighting(v)
 	isLinkedMember := func(id cluster.OperatorID) bool { return peers[id].Linked && slices.Contains(v.Operators, id) }
 	for _, id := range v.Operators {
@@ -194,11 +206,13 @@ func (r *review) weighMembers(
 			failing = append(failing, id)
 		case peer.Failing(), seen.Shuns(id):
 			failing = append(failing, id)
+		case r.Absences[id].MayLeave():
+			leaving = append(leaving, id)
 		case !sighted, seen.Missed(id), !peer.isSound(), r.Tracker.LinkedSince(seen, id):
 			unproven++
 		case slices.ContainsFunc(peer.Profile.Unlinked, isLinkedMember):
 			unproven++
 		}
 	}
-	return gone, failing, unproven
+	return gone, failing, leaving, unproven
 }

@@ -1,7 +1,10 @@
 package monitor
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,5 +101,24 @@ func TestAnOperatorSaysThatItIsSoundOnlyIfItWillGoOnSigning(t *testing.T) {
 		if sound := f.Fitness().Sound; sound != (name == "") {
 			t.Errorf("with %q, sound is %v", name, sound)
 		}
+	}
+}
+
+type inProcess struct{ http.Handler }
+
+func (p inProcess) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	p.ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
+// In an upgrade the new command asks v0.3.1, which has only the routes that anyone may read.
+func TestAnOperatorThatCannotReserveStillGivesItsAdvice(t *testing.T) {
+	f := seated(t, 1)
+	f.Profiles = map[id]profiles.Profile{2: {Sound: true}, 3: {Sound: true}, 4: {Sound: true}}
+	client := Client{contact{URL: "http://localhost"}, &http.Client{Transport: inProcess{routes(f)}}}
+	advice, err := client.ReserveStop(t.Context(), time.Hour)
+	if err != nil || !advice.CanStop || advice.ReservedMS != 0 || !strings.Contains(strings.Join(advice.Notes, ""), "reserves nothing") {
+		t.Errorf("%+v, and the error %v", advice, err)
 	}
 }

@@ -24,6 +24,8 @@ var (
 		"Do not start a second one. Read its log, and then resume or restart it")
 )
 
+var errEarlierRelease = errors.New("the running operator is of an earlier release, which cannot do that")
+
 // Client speaks to one running operator.
 type Client struct {
 	contact contact
@@ -61,9 +63,31 @@ func (c *Client) Duties(ctx context.Context, slot, validator string) ([]tracker.
 	return get[[]tracker.Duty](ctx, c, dutiesPath+"?"+url.Values{"slot": {slot}, "validator": {validator}}.Encode())
 }
 
-// CanStop asks whether the operator can be away for so long, from now on.
+// CanStop asks whether the operator can be away for so long, from now on. It reserves nothing.
 func (c *Client) CanStop(ctx context.Context, absence time.Duration) (StopAdvice, error) {
-	return get[StopAdvice](ctx, c, canStopPath+"?"+url.Values{"for": {absence.String()}}.Encode())
+	return get[StopAdvice](ctx, c, canStopFor(absence))
+}
+
+func canStopFor(absence time.Duration) string {
+	return canStopPath + "?" + url.Values{"for": {absence.String()}}.Encode()
+}
+
+// ReserveStop is CanStop, and with a yes reserves the absence. In an upgrade it is v0.3.1 that runs, and that cannot.
+func (c *Client) ReserveStop(ctx context.Context, absence time.Duration) (StopAdvice, error) {
+	advice, err := ask[StopAdvice](ctx, c, http.MethodPost, canStopFor(absence))
+	if errors.Is(err, errEarlierRelease) {
+		if advice, err = c.CanStop(ctx, absence); advice.CanStop {
+			advice.note("The running operator is of a release that reserves nothing, so another member can hear yes too. " +
+				"Make sure that none is about to stop.")
+		}
+	}
+	return advice, err
+}
+
+// CancelStop ends the reservation, if there is one.
+func (c *Client) CancelStop(ctx context.Context) error {
+	_, err := c.call(ctx, http.MethodDelete, canStopPath)
+	return err
 }
 
 // CheckAlive fails if only a restart can help the operator.
@@ -75,8 +99,12 @@ func (c *Client) CheckAlive(ctx context.Context) error {
 // URL returns where the service is.
 func (c *Client) URL() string { return c.contact.URL }
 
-func get[T any](ctx context.Context, c *Client, path string) (answer T, err error) {
-	body, err := c.call(ctx, http.MethodGet, path)
+func get[T any](ctx context.Context, c *Client, path string) (T, error) {
+	return ask[T](ctx, c, http.MethodGet, path)
+}
+
+func ask[T any](ctx context.Context, c *Client, method, path string) (answer T, err error) {
+	body, err := c.call(ctx, method, path)
 	if err == nil {
 		err = json.Unmarshal(body, &answer)
 	}
@@ -96,12 +124,8 @@ func (c *Client) VouchDespiteSwitch(ctx context.Context) error {
 }
 
 // Reload has the operator read its configuration file again. After an error, nothing has changed.
-func (c *Client) Reload(ctx context.Context) (outcome Reloaded, err error) {
-	body, err := c.call(ctx, http.MethodPost, reloadPath)
-	if err == nil {
-		err = json.Unmarshal(body, &outcome)
-	}
-	return outcome, err
+func (c *Client) Reload(ctx context.Context) (Reloaded, error) {
+	return ask[Reloaded](ctx, c, http.MethodPost, reloadPath)
 }
 
 // Restart has the worker stop at its next good moment, and its keeper start the next. It waits for neither.
@@ -114,12 +138,8 @@ func (c *Client) Restart(ctx context.Context) error {
 func (c *Client) SameProcess(other *Client) bool { return c.contact.Token == other.contact.Token }
 
 // CheckReach has the operator ask other operators to call it, and returns who got through.
-func (c *Client) CheckReach(ctx context.Context) (reach forwarder.Reach, err error) {
-	body, err := c.call(ctx, http.MethodPost, reachPath)
-	if err == nil {
-		err = json.Unmarshal(body, &reach)
-	}
-	return reach, err
+func (c *Client) CheckReach(ctx context.Context) (forwarder.Reach, error) {
+	return ask[forwarder.Reach](ctx, c, http.MethodPost, reachPath)
 }
 
 func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) {
@@ -137,6 +157,9 @@ func (c *Client) call(ctx context.Context, method, path string) ([]byte, error) 
 		return nil, notRunning(err)
 	}
 	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusMethodNotAllowed {
+		return nil, errEarlierRelease
+	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("the operator refused: %s", bytes.TrimSpace(body))

@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/node/absences"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -28,6 +29,8 @@ type fixed struct{ Snapshot }
 func (f *fixed) Observe() Snapshot { return f.Snapshot }
 
 func (*fixed) Upcoming(context.Context) (engine.Upcoming, error) { return engine.Upcoming{}, nil }
+
+func (*fixed) Absences() *absences.Book { return nil }
 
 func (*fixed) Restart(context.Context) error { return nil }
 

@@ -19,12 +19,14 @@ import (
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/web"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/node/absences"
 )
 
 // Operator is what the service speaks for.
 type Operator interface {
 	Observe() Snapshot
 	Upcoming(context.Context) (engine.Upcoming, error)
+	Absences() *absences.Book
 	Vouch(ctx context.Context, despiteSwitch bool) error
 	Reload(context.Context) (Reloaded, error)
 	Restart(context.Context) error
@@ -58,6 +60,17 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 	}, despiteSwitchQuery))
 	mux.Handle("POST "+reloadPath, s.command(func(r *http.Request) (any, error) { return op.Reload(r.Context()) }))
 	mux.Handle("POST "+restartPath, s.command(func(r *http.Request) (any, error) { return nil, op.Restart(r.Context()) }))
+	mux.Handle("POST "+canStopPath, s.command(func(r *http.Request) (any, error) {
+		absence, err := absenceIn(r)
+		if err != nil {
+			return nil, err
+		}
+		return reserveStop(r.Context(), op, absence)
+	}, "for"))
+	mux.Handle("DELETE "+canStopPath, s.command(func(*http.Request) (any, error) {
+		op.Absences().Release()
+		return nil, nil
+	}))
 
 	mux.Handle("POST "+reachPath, unhurried(s.command(func(r *http.Request) (any, error) {
 		return op.CheckReach(r.Context()), nil

@@ -73,7 +73,8 @@ type Status struct {
 	IzarKeys []keymanager.IzarTrouble `json:"izar_keys,omitempty"`
 
 	KeyManager keymanager.DroppedFrames `json:"key_manager"`
-	Stopping   string                   `json:"stopping,omitempty"` // what an ordinary stop waits for
+	Stopping   string                   `json:"stopping,omitempty"`    // what an ordinary stop waits for
+	ReservedMS int64                    `json:"reserved_ms,omitempty"` // how long the reservation of our absence lasts
 	LastReload *Reloaded                `json:"last_reload,omitempty"`
 	engine.State
 
@@ -92,8 +93,8 @@ type Reloaded struct {
 	Notes       []string `json:"notes,omitempty"`
 }
 
-// contact is the file that leads to the service. Whoever can read it may vouch for the disk, and ask for a reload
-// or a restart.
+// contact is the file that leads to the service. Whoever can read it may vouch for the disk, reserve an absence,
+// and ask for a reload or a restart.
 type contact struct {
 	URL   string `json:"url"`
 	Token string `json:"token"`
