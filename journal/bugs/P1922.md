@@ -1,6 +1,6 @@
 # P1922: a sale that is called off makes the payouts ask about the buyer's account
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). Found by an outside tester. Case: cancelled-sale-blocks-the-payouts.
+**Status.** Fixed. Found by an outside tester. Case: cancelled-sale-blocks-the-payouts.
 
 **How it shows.** A validator is sold, and its buyer later changes its fee recipient. A second sale is entered for a far epoch, and called off. The payouts then fail, and say that the seller has had the buyer's new account. Nobody is charged wrongly.
 
@@ -8,4 +8,8 @@
 
 **Not tried,** for want of time. We kept that fix, since without it the payouts are wrong in silence.
 
-**Test.** Expected to fail: `TestASaleThatIsCalledOffPutsNoAccountInDoubt`.
+**The fix that closed it.** The guess from the last change is gone: see [L1825](L1825.md).
+
+**Cost.** None.
+
+**Tests.** `TestASaleThatIsCalledOffPutsNoAccountInDoubt`.

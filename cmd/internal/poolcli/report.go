@@ -57,6 +57,7 @@ func reportCommand(o *poolOptions) *cobra.Command {
 	pools := flags.StringArray("pools-account", nil, "for --payouts: an `ADDRESS` that they ask about, and that is the pool's")
 	named := flags.StringArray("customers-account", nil,
 		"for --payouts: a fee recipient and its customer, as `ADDRESS=NAME`; with no =NAME, it was each epoch's customer's")
+	noneBackdated := flags.Bool("none-backdated", false, "for --payouts: no release up to v0.3.1 has given one customer's past epochs to another")
 	for _, name := range []string{"from", "to", "accounts", "payouts"} {
 		cli.Check(cmd, name, func() error {
 			if cmd.Flag(name).Value.String() == "" { // an unset variable must not pay out the pool's whole life again
@@ -85,6 +86,7 @@ func reportCommand(o *poolOptions) *cobra.Command {
 		if r.owners, err = parseOwners(*pools, *named); err != nil {
 			return cli.Usage.Wrap(err)
 		}
+		r.owners.NoneBackdated = *noneBackdated
 		o.readOnly = true
 		o.mayBeBehind = true // the epochs that the log does not reach are a gap
 		return o.withPool(cmd, r.run)

@@ -25,6 +25,8 @@ type Owners struct {
 	Pools     []duty.Address
 	Customers []duty.Address          // each is that of whoever was its validator's customer when it was paid
 	Named     map[duty.Address]string // each is that of one customer
+	// NoneBackdated says that no earlier release has given one customer's past epochs to another.
+	NoneBackdated bool
 }
 
 // ErrUnknownOwner says that the payouts would have to guess whose account has got some fees.
@@ -67,23 +69,13 @@ func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	v.Customers = terms
 }
 
-// replacedIn returns the epochs that a validator's customers have lost. v0.3.0 notes none, but the time of the last change
-// shows a fee recipient that began after the date of a sale, and before that sale was entered.
-func (r *Roll) replacedIn(e customers.Entry, v *Validator, its []mandate.PoolPolicy) []customers.Replaced {
-	if len(e.Terms) < 2 {
-		return e.Replaced
+// noteBackdatings gives a validator what its customers have lost, and the epochs of which that is not known.
+func (r *Roll) noteBackdatings(v *Validator, b customers.Backdatings) {
+	v.Replaced = b.Replaced
+	// A change up to the epoch of its dealing has taken no account from anybody.
+	if slot, _ := r.Chain.SlotAt(time.Unix(0, b.UnnotedUntil)); b.UnnotedUntil != 0 && r.Chain.EpochOf(slot) > v.Joined {
+		v.NotedFrom = r.Chain.EpochOf(slot) + 1
 	}
-	seller, sold := e.Terms[len(e.Terms)-2].Name, e.Terms[len(e.Terms)-1].From
-	if seller == "" || slices.ContainsFunc(e.Replaced, func(r customers.Replaced) bool { return r.From == sold }) {
-		return e.Replaced
-	}
-	slot, _ := r.Chain.SlotAt(time.Unix(0, e.Changed))
-	for _, change := range its {
-		if entered := r.Chain.EpochOf(slot); sold < change.From && change.From <= entered && r.FeeRecipient(v, change.From) != r.FeeRecipient(v, sold) {
-			return append(slices.Clip(e.Replaced), customers.Replaced{Name: seller, From: change.From, Until: entered + 1})
-		}
-	}
-	return e.Replaced
 }
 
 // termAccounts has the fee recipients of some of a validator's terms.
@@ -99,9 +91,12 @@ func (t *termAccounts) note(term int, account duty.Address) {
 	(*t)[int32(term)] = account
 }
 
+const unnotedDoubt = "which it had before an earlier release last set its customer, perhaps in place of another"
+
 // doubtOn says why an account that a validator has had may not be the customer's of its epoch, or returns "".
-func (v *Validator) doubtOn(account duty.Address) string {
+func (v *Validator) doubtOn(account duty.Address, noneBackdated bool) string {
 	var names []string
+	var isUnnoted bool
 	for term := termAt(v.Customers, v.Joined); int(term) < len(v.Customers); term++ {
 		if v.DoubtedTerms[term] == account {
 			return "which is a former fee recipient of the pool"
@@ -109,7 +104,7 @@ func (v *Validator) doubtOn(account duty.Address) string {
 		if v.OwnTerms[term] != account {
 			continue
 		}
-		names = append(names, v.customer(term))
+		names, isUnnoted = append(names, v.customer(term)), isUnnoted || v.Customers[term].From < v.NotedFrom
 		for _, r := range v.Replaced {
 			if isLast := int(term)+1 == len(v.Customers); v.Customers[term].From < r.Until && (isLast || r.From < v.Customers[term+1].From) {
 				names = append(names, r.Name)
@@ -118,6 +113,9 @@ func (v *Validator) doubtOn(account duty.Address) string {
 	}
 	if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) > 1 {
 		return fmt.Sprintf("which it has had under each of the customers %q", names)
+	}
+	if isUnnoted && !noneBackdated {
+		return unnotedDoubt
 	}
 	return ""
 }
@@ -166,7 +164,7 @@ func (r *Report) ownFees() (map[string]int64, error) {
 		v := &r.roll.Validators[f.position]
 		account := v.recipientOf(f.term)
 		name, isNamed := r.Owners.Named[account]
-		switch doubt := v.doubtOn(account); {
+		switch doubt := v.doubtOn(account, r.Owners.NoneBackdated); {
 		case isNamed:
 			sent[name] += got[f]
 		case slices.Contains(r.Owners.Pools, account):
@@ -205,8 +203,12 @@ func errOwnersOf(doubts map[duty.Address][]string) error {
 			lines = append(lines, fmt.Sprintf("and %d more for %v", len(all)-mostOfEach, account))
 		}
 	}
+	text, advice := strings.Join(lines, "\n  "), ""
+	if strings.Contains(text, unnotedDoubt) {
+		advice = ". If no earlier release's --customers-from has replaced a customer, --none-backdated settles all such accounts"
+	}
 	return fmt.Errorf("%w, so no payouts were made:\n  %s\nSay whose each account is: with --customers-account ADDRESS=NAME if it is one customer's, "+
-		"with --customers-account ADDRESS if it was each customer's in turn, or with --pools-account ADDRESS", ErrUnknownOwner, strings.Join(lines, "\n  "))
+		"with --customers-account ADDRESS if it was each customer's in turn, or with --pools-account ADDRESS%s", ErrUnknownOwner, text, advice)
 }
 
 // checkNames fails if an account is said to be that of a customer whom the pool has not. A typing error must charge nobody.

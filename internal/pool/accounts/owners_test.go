@@ -3,6 +3,7 @@ package accounts
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"strings"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/income"
 )
@@ -43,7 +43,7 @@ func reportAfter(t *testing.T, recipients string, epoch duty.Epoch, sell func(cu
 		},
 	}
 	v, changes := &roll.Validators[0], []mandate.PoolPolicy{{}, {From: 10}, {From: 20}, {From: 30}, {From: 40}}
-	v.Replaced = roll.replacedIn(book[id], v, changes)
+	roll.noteBackdatings(v, book[id].Backdatings)
 	roll.splitTerms(v, changes, nil)
 	span := Span{epoch, epoch}
 	var booked, total sums
@@ -110,10 +110,12 @@ func TestACorrectedBuyerPutsNoEarlierAccountInDoubt(t *testing.T) {
 	}
 }
 
-// soldWithNoNote is how v0.3.0 backdates a sale, in epoch 34.
+// soldWithNoNote is how an earlier release backdates a sale, in epoch 34.
 func soldWithNoNote(from duty.Epoch) func(customers.Book, manifest.Digest) {
 	return func(book customers.Book, id manifest.Digest) {
 		book.Assign(id, customers.Term{From: from, Name: "buyer"}, inEpoch(34))
+		groups, assumedUntil, _ := book.Groups()
+		maps.Copy(book, customers.BookOf(groups, assumedUntil, nil))
 	}
 }
 
@@ -122,21 +124,27 @@ func TestThePayoutsAskAboutAnAccountThatBeganBeforeItsSaleWasEntered(t *testing.
 		t.Errorf("the seller's account: %v, %v", sent, err)
 	}
 	for recipients, sold := range map[string]duty.Epoch{"ppaab": 15, "aaabb": 30} {
-		if sent, err := reportAfter(t, recipients, 45, soldWithNoNote(sold)).ownFees(); err != nil || sent["buyer"] != 7 {
+		r := reportAfter(t, recipients, 45, soldWithNoNote(sold))
+		if recipients == "aaabb" { // that account may be the seller's, which the date has erased
+			if sent, err := r.ownFees(); !errors.Is(err, ErrUnknownOwner) {
+				t.Errorf("an account that began with a backdated sale: %v, %v", sent, err)
+			}
+			r.Owners.NoneBackdated = true
+		}
+		if sent, err := r.ownFees(); err != nil || sent["buyer"] != 7 {
 			t.Errorf("the buyer's account in %s: %v, %v", recipients, sent, err)
 		}
 	}
 }
 
 func TestACustomerThatTheEarlierReleaseHasErasedIsNotPaidTwice(t *testing.T) {
-	known.Bug(t, "L1825", "the buyer is charged the seller's fees")
-	if sent, _ := reportAfter(t, "aaaab", 5, soldWithNoNote(0)).ownFees(); sent["buyer"] != 0 {
-		t.Error("the buyer is charged the seller's fees")
+	sent, err := reportAfter(t, "aaaab", 5, soldWithNoNote(0)).ownFees()
+	if sent["buyer"] != 0 || !strings.Contains(fmt.Sprint(err), "--none-backdated") {
+		t.Errorf("the buyer is charged the seller's fees: %v, %v", sent, err)
 	}
 }
 
 func TestASaleThatIsCalledOffPutsNoAccountInDoubt(t *testing.T) {
-	known.Bug(t, "P1922", "the payouts ask about the buyer's account")
 	sellTwice := func(book customers.Book, id manifest.Digest) {
 		book.Redate(id, customers.Term{From: 10, Name: "buyer"}, 6, inEpoch(5))
 		book.Redate(id, customers.Term{From: 90, Name: "third"}, 33, inEpoch(32))

@@ -39,8 +39,9 @@ type Validator struct {
 	Graffiti  string           // as it is now
 	Joined    duty.Epoch       // in which its first shares were dealt
 	Customers []customers.Term // oldest first, from epoch 0; or none
-	// Replaced is as in [customers.Notes].
-	Replaced []customers.Replaced
+	// Replaced is as in [customers.Backdatings]. Of the epochs before NotedFrom it may lack some.
+	Replaced  []customers.Replaced
+	NotedFrom duty.Epoch
 	// OwnTerms are the terms of Customers in which it has a fee recipient of its own, and DoubtedTerms one that the pool has left.
 	OwnTerms, DoubtedTerms termAccounts
 
@@ -166,7 +167,7 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 			entry.Members = append(entry.Members, generation.Members)
 		}
 		if entry.Customers = book.Terms(v.ValidatorID); len(v.OwnPolicies) > 0 {
-			entry.Replaced = roll.replacedIn(book[v.ValidatorID], &entry, head.PolicyChanges(v.ValidatorID))
+			roll.noteBackdatings(&entry, book[v.ValidatorID].Backdatings)
 			roll.splitTerms(&entry, head.PolicyChanges(v.ValidatorID), head.Policies)
 		}
 		roll.Validators[v.Position] = entry

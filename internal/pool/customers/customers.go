@@ -71,16 +71,22 @@ type Entry struct {
 type Notes struct {
 	// AssumedUntil is the first epoch that somebody has named, in a copy of the book that had never heard of the validator.
 	// Another copy may know better whose the epochs before it are.
-	AssumedUntil duty.Epoch `json:"assumed_until,omitempty"`
-	// Replaced has the epochs that backdated changes have taken from customers, whose fee recipients the chain may have paid.
-	Replaced []Replaced `json:"backdated,omitempty"`
+	AssumedUntil duty.Epoch
+	Backdatings
+}
+
+// Backdatings is what backdated changes have taken from customers, whose fee recipients the chain may have paid.
+type Backdatings struct {
+	Replaced []Replaced `codec:"1,replaced"` // what is known
+	// UnnotedUntil is the time of the last change by a release that noted none, in Unix nanoseconds, or zero.
+	UnnotedUntil int64 `codec:"2,unnoted_until_ns"`
 }
 
 // Replaced is some epochs that were a customer's when they began.
 type Replaced struct {
-	Name  string     `json:"customer"`
-	From  duty.Epoch `json:"from"`
-	Until duty.Epoch `json:"until"` // the first after them
+	Name  string     `codec:"1,customer"`    // who had them
+	From  duty.Epoch `codec:"2,from_epoch"`  // the first of them
+	Until duty.Epoch `codec:"3,until_epoch"` // the first after them
 }
 
 // Book has each validator's history, by the validator's id. A nil Book can be read.
@@ -134,7 +140,7 @@ func (b Book) assign(validator manifest.Digest, term Term, surelyFrom duty.Epoch
 		surelyFrom = min(surelyFrom, former.AssumedUntil)
 	}
 	if terms := b.With(validator, term); !slices.Equal(terms, former.Terms) {
-		b[validator] = Entry{History{terms, max(now.UnixNano(), former.Changed+1)}, Notes{surelyFrom, former.Replaced}} // clocks differ
+		b[validator] = Entry{History{terms, max(now.UnixNano(), former.Changed+1)}, Notes{surelyFrom, former.Backdatings}} // clocks differ
 	}
 }
 
@@ -194,10 +200,11 @@ func (b Book) Merge(other Book) {
 		if earlier.Changed >= later.Changed {
 			earlier, later = later, earlier
 		}
+		later.Backdatings = Backdatings{union(earlier.Replaced, later.Replaced), max(earlier.UnnotedUntil, later.UnnotedUntil)}
 		if b[validator] = later; !isKnown || earlier.AssumedUntil >= later.AssumedUntil {
 			continue
 		}
-		notes := Notes{earlier.AssumedUntil, union(earlier.Replaced, later.Replaced)}
+		notes := Notes{earlier.AssumedUntil, later.Backdatings}
 		b[validator] = Entry{History{earlier.Terms, later.Changed}, notes}
 		for _, term := range later.Terms {
 			term.From = max(term.From, later.AssumedUntil)

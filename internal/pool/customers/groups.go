@@ -2,81 +2,52 @@ package customers
 
 import (
 	"bytes"
-	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Group is the validators that have one history. A Book is stored as its groups.
+// Group is the validators that have one history and the same notes. A Book is stored as its groups.
 type Group struct {
-	// Of each of these validators. A first term whose name begins with " notes: " lasts no epoch, and is no customer.
-	// It has, as JSON, `assumed_until`: the epoch before which another copy's history counts over this one, and
-	// `backdated`: each `customer` from whom a backdated change has taken the epochs `from` one `until` before another.
-	History    `codec:"1,history"`
-	Validators []manifest.Digest `codec:"2,validator_ids"` // sorted
+	History    `codec:"1,history"` // of each of these validators
+	Validators []manifest.Digest   `codec:"2,validator_ids"` // sorted
 }
 
-// notesPrefix begins the name of the term that holds an entry's Notes. No customer's name begins with a space.
-// v0.3.0 builds the stored book anew from the terms, and so would drop any other field. It keeps this term until it
-// names a customer from epoch 0, which also voids the notes.
-const notesPrefix = " notes: "
-
-func (e Entry) stored() History {
-	if e.AssumedUntil == 0 && len(e.Replaced) == 0 {
-		return e.History
-	}
-	notes, _ := json.Marshal(e.Notes) // names and numbers cannot fail
-	terms := append([]Term{{Name: notesPrefix + string(notes)}}, e.Terms...)
-	if len(e.Terms) == 0 {
-		terms = append(terms, Term{})
-	}
-	return History{terms, e.Changed}
-}
-
-// entryOf undoes stored. It gives each name its one spelling.
-func entryOf(stored History) Entry {
-	e := Entry{History: History{slices.Clone(stored.Terms), stored.Changed}}
-	if len(e.Terms) > 1 {
-		if notes, has := strings.CutPrefix(e.Terms[0].Name, notesPrefix); has && json.Unmarshal([]byte(notes), &e.Notes) == nil {
-			e.Terms = e.Terms[1:]
-		}
-	}
-	for i := range e.Terms {
-		e.Terms[i].Name = Canonical(e.Terms[i].Name)
-	}
-	if len(e.Terms) > 1 {
-		e.AssumedUntil = min(e.AssumedUntil, e.Terms[1].From) // v0.3.0 may have named an earlier epoch since
-	} else if slices.Equal(e.Terms, []Term{{}}) {
-		e.Terms = nil
-	}
-	return e
-}
-
-// Groups returns the same list for the same book.
-func (b Book) Groups() (groups []Group) {
+// Groups returns the same lists for the same book. The second and the third have each group's notes.
+func (b Book) Groups() (groups []Group, assumedUntil []duty.Epoch, backdatings []Backdatings) {
 	places := map[string]int{}
 	byID := func(a, b manifest.Digest) int { return bytes.Compare(a[:], b[:]) }
 	for _, validator := range slices.SortedFunc(maps.Keys(b), byID) {
-		history := b[validator].stored()
-		encoded := string(codec.Marshal(&history))
+		e := b[validator]
+		encoded := fmt.Sprint(e.AssumedUntil, " ", string(codec.Marshal(&e.History)), string(codec.Marshal(&e.Backdatings)))
 		place, known := places[encoded]
 		if !known {
-			place, places[encoded], groups = len(groups), len(groups), append(groups, Group{History: history})
+			place, places[encoded], groups = len(groups), len(groups), append(groups, Group{History: e.History})
+			assumedUntil, backdatings = append(assumedUntil, e.AssumedUntil), append(backdatings, e.Backdatings)
 		}
 		groups[place].Validators = append(groups[place].Validators, validator)
 	}
-	return groups
+	return groups, assumedUntil, backdatings
 }
 
-// BookOf undoes Groups.
-func BookOf(groups []Group) Book {
+// BookOf undoes Groups, and gives each name its one spelling. v0.3.1 has stored no backdatings, and v0.3.0 neither list.
+func BookOf(groups []Group, assumedUntil []duty.Epoch, backdatings []Backdatings) Book {
 	b := Book{}
-	for _, group := range groups {
-		entry := entryOf(group.History)
+	for place, group := range groups {
+		entry := Entry{History: History{slices.Clone(group.Terms), group.Changed}}
+		for i := range entry.Terms {
+			entry.Terms[i].Name = Canonical(entry.Terms[i].Name)
+		}
+		if place < len(assumedUntil) {
+			entry.AssumedUntil = assumedUntil[place]
+		}
+		if entry.UnnotedUntil = group.Changed; place < len(backdatings) {
+			entry.Backdatings = backdatings[place]
+		}
 		for _, validator := range group.Validators {
 			b[validator] = entry
 		}

@@ -1,15 +1,16 @@
 package folder
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
-	"reflect"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/store"
@@ -26,15 +27,26 @@ type signedCustomers struct {
 	Groups    []customers.Group  `codec:"2,groups"`             // each validator is in at most one
 	Signer    manifest.Key       `codec:"3,hot_key"`            // the signer. The store's copy counts only if the log names this key
 	Signature manifest.Signature `codec:"4,signature,unsigned"` // by that key
-	Unknown   codec.Unknown
-	Original  codec.Original
+	// AssumedUntil has, for each group, the epoch before which another copy's history counts over this one's.
+	AssumedUntil []duty.Epoch `codec:"100,assumed_until"`
+	// Backdatings has those of each group. It replaces v0.3.1's field 101, which named only some sales.
+	Backdatings []customers.Backdatings `codec:"102,backdatings"`
+	Unknown     codec.Unknown
+	Original    codec.Original
 }
 
 func (s *signedCustomers) isWhole(pool manifest.Digest) bool {
 	return s.Pool == pool && s.Signer.Signed(manifest.SignedDigest(customersFormat, *s), s.Signature)
 }
 
-func (s *signedCustomers) book() customers.Book { return customers.BookOf(s.Groups) }
+func (s *signedCustomers) book() customers.Book {
+	return customers.BookOf(s.Groups, s.AssumedUntil, s.Backdatings)
+}
+
+// contents is the same for two copies of one book, whoever has signed them.
+func (s *signedCustomers) contents() []byte {
+	return codec.Marshal(&signedCustomers{Groups: s.Groups, AssumedUntil: s.AssumedUntil, Backdatings: s.Backdatings})
+}
 
 // Customers returns what the folder and the store know together. hotKey is the one that the log names.
 func (f *Folder) Customers(hotKey manifest.Key) (customers.Book, error) {
@@ -117,9 +129,10 @@ func (f *Folder) updateCustomers(signer manifest.Key, replacesForeign bool, chan
 	if change(book); len(book) == 0 {
 		return nil
 	}
-	next := signedCustomers{Pool: f.Pool, Groups: book.Groups(), Signer: manifest.KeyOf(f.hotKey)}
+	next := signedCustomers{Pool: f.Pool, Signer: manifest.KeyOf(f.hotKey)}
+	next.Groups, next.AssumedUntil, next.Backdatings = book.Groups()
 	isCurrent := func(one *signedCustomers) bool {
-		return one != nil && one.Signer == next.Signer && reflect.DeepEqual(one.Groups, next.Groups)
+		return one != nil && one.Signer == next.Signer && bytes.Equal(one.contents(), next.contents())
 	}
 	if isCurrent(copies[0]) && isCurrent(copies[1]) {
 		return nil
