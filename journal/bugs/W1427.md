@@ -1,6 +1,6 @@
 # W1427: v0.3.0's draft that revoked one key was called a failure
 
-**Status.** Narrowed, and open for a draft that spares a later key. Found by an outside tester. Case: old-revocation-draft-fails. No release has it.
+**Status.** Fixed. Found by an outside tester. Case: old-revocation-draft-fails. No release has it.
 
 **How it showed.** `pool apply` revoked the key, failed, and advised revoking a sound one.
 
@@ -10,6 +10,8 @@
 
 **Why the rest has no fix.** Take two runs. In one, v0.3.0 drafts `pool revoke --all`, and a second key then gets its delegation. In the other, that key comes first, and v0.3.0 drafts the revocation of the first key alone. A revocation names no earlier mandate and no time, so both drafts have the same bytes: the case old-revocations-are-alike compares them. The logs are the same, and any folder may apply the file. [X683](X683.md) demands a failure in the first run, and this bug a success in the second. We keep the failure, since a false success leaves a thief's key in force.
 
-**Cost.** One fold of the log. A draft of v0.3.0 that spares a later key is still applied with a failure.
+**The fix that closed it.** We stopped guessing, and the fold of the log went. A new draft of `--all` says so, and fails as before if a key is left. A draft that says nothing succeeds, lists the delegations that are left, and warns.
 
-**Test.** `TestAnEarlierReleasesRevocationOfOneKeySucceeds`. `TestAnEarlierReleasesRevocationMaySpareALaterKey` is marked as expected to fail.
+**Cost.** A draft of `--all` by v0.3.1 or earlier now only warns about a later key. The changelog says to draft it again.
+
+**Tests.** `TestAnEarlierReleasesRevocationMaySpareALaterKey`, `TestAnEarlierReleasesRevocationOfOneKeySucceeds` and `TestARevocationOfAllFailsIfALaterKeyIsLeft`.

@@ -1,6 +1,6 @@
 # W1542: with `--transactions`, nothing said why a first file of deposits is not called new
 
-**Status.** Open. The words are fixed. `"new": false` stays, since no folder can know better. Found by an outside tester. Case: first-deposits-are-called-old, which still exits 1.
+**Status.** Fixed. Found by an outside tester. Case: first-deposits-are-called-old, which still exits 1.
 
 **How it showed.** The run of `pool create` or `pool top-up` that first wrote the file said `"new": false`, and that it may have been sent. A script that sends only new files sent none.
 
@@ -13,6 +13,8 @@ Both runs see the same folder, to the inode, and the same chain. The members sig
 
 **Fix.** The command says that the first file gets this caution too. The manual tells a script to go by its own record.
 
-**Cost.** None.
+**The fix that closed it.** The result says `"novelty": "unknown"`, where a true repeat says `repeat`. `new` stays false for both. We weighed `null`, but a script that skips a file only for `false` would then send a repeat.
 
-**Test.** `TestAnotherWalletsFirstDepositsAreExplained`. `TestAnotherWalletsFirstDepositsAreNew` is marked as expected to fail.
+**Cost.** A field in the JSON. A script still needs its own record.
+
+**Tests.** `TestAnotherWalletsFirstDepositsAreExplained`. It replaces the marked test, which demanded what no folder can know.

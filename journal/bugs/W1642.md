@@ -8,6 +8,8 @@
 
 **Fix.** `pool apply` writes the deposits that such a draft names, which are new whatever it has left out. It warns if the log allows that amount for others. A draft of this release says that it is partial, and is left for `pool top-up` as before.
 
-**Cost.** An optional field in the file of mandates. If v0.3.0's draft was partial, the first `pool top-up` then fails with `conflict` when it is repeated, and those that were left out need one of their own.
+**The fix that closed it.** That fix exited 0 with a file that might lack validators, and v0.3.1's partial drafts have no mark either. So a draft in doubt is now refused before anything is sent, and the new draft's file is new. One that an earlier release has applied is left to `pool top-up`.
 
-**Test.** `TestAnEarlierReleasesDraftOfAUsualTopUpIsNew` and `TestADraftOfPartOfATopUpCallsNoDepositNewTwice`.
+**Cost.** The guardian signs such a top-up again.
+
+**Tests.** `TestAnEarlierReleasesDraftOfAUsualTopUpIsDraftedAgainAndNew` and `TestADraftOfPartOfATopUpCallsNoDepositNewTwice`.

@@ -30,7 +30,7 @@ func (p openPool) reportCreated(outcome *report.Outcome, err error, idle string)
 	}
 	if err == nil && len(result.Deposits) == 0 {
 		for _, earlier := range p.EarlierDeposits() {
-			result.Deposits = append(result.Deposits, depositsResult{File: earlier})
+			result.Deposits = append(result.Deposits, depositsIn(earlier, isRepeat))
 		}
 	}
 	for _, file := range result.Deposits {
@@ -51,8 +51,11 @@ func (p openPool) createBatch(ctx context.Context, name string) error {
 	written := result.Deposits
 	result.Deposits = nil
 	for _, file := range made.Files {
-		isNew := slices.Contains(written, depositsResult{file.Path, true})
-		if result.Deposits = append(result.Deposits, depositsResult{file.Path, isNew}); !isNew {
+		shown := depositsIn(file.Path, isRepeat)
+		if at := slices.IndexFunc(written, func(d depositsResult) bool { return d.File == file.Path }); at >= 0 {
+			shown = written[at]
+		}
+		if result.Deposits = append(result.Deposits, shown); !shown.New {
 			cli.Say(p.cmd, "This batch has deposits in %s, which may have been sent already. Each sending costs again.", file.Path)
 		}
 		if file.Others > 0 {

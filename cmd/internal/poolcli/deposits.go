@@ -96,11 +96,6 @@ func (p openPool) reportTopUps(deposits []deposit.Data, outcome *report.Outcome,
 		p.cmd.PrintErrf("WARNING: A validator with credentials of type 0x01 stakes %d ETH at most. "+
 			"The chain pays the rest out to its withdrawal address.\n", deposit.EtherToActivate)
 	}
-	if outcome != nil && outcome.MayLack > 0 {
-		p.cmd.PrintErrf("WARNING: The file has only the validators that the draft names. v0.3.0 has left out any that had had this amount "+
-			"before, which goes for %s. To give one of them that amount again, name it in a `splitkey pool top-up` of its own.\n",
-			cli.Counted(outcome.MayLack, "validator"))
-	}
 	return p.report(outcome, err, func(validators string) {
 		cli.Say(p.cmd, "Signed a further %d ETH each for %s.", deposits[0].Gwei/deposit.GweiPerEther, validators)
 	}, "No validator is left to top up.")

@@ -23,9 +23,10 @@ const aboutRequestFiles = `The transactions go into a new folder under requests/
 Send them in one of the two forms, from each validator's withdrawal address.`
 
 type requestsResult struct {
-	Transactions int    `json:"transactions"`
-	File         string `json:"file,omitempty"` // the batches for a Safe lie beside it
-	New          bool   `json:"new"`            // false if an earlier command has written the same ones
+	Transactions int     `json:"transactions"`
+	File         string  `json:"file,omitempty"` // the batches for a Safe lie beside it
+	Novelty      novelty `json:"novelty,omitempty"`
+	New          bool    `json:"new"` // there is a file, and its novelty is not `repeat`
 }
 
 // asking makes one validator's request.
@@ -210,7 +211,13 @@ func (p openPool) writeRequests(kind string, chainID uint64, all []requests.Requ
 	if err != nil {
 		return err
 	}
-	cli.Return(p.cmd, requestsResult{len(all), filepath.Join(written.Dir, requests.TransactionsFile), !written.Again})
+	n := isFirstInFolder
+	if written.Again {
+		n = isRepeat
+	} else if kind == requests.Withdrawals {
+		n = isFirstInStore
+	}
+	cli.Return(p.cmd, requestsResult{len(all), filepath.Join(written.Dir, requests.TransactionsFile), n, n != isRepeat})
 	from := fmt.Sprint(written.Addresses, " withdrawal addresses")
 	if written.Addresses == 1 {
 		from = all[0].From.String()
@@ -220,6 +227,8 @@ func (p openPool) writeRequests(kind string, chainID uint64, all []requests.Requ
 	cli.Say(p.cmd, "  %s (%s for a Safe)", filepath.Join(written.Dir, "safe-*.json"), cli.Counted(written.Batches, "file"))
 	if written.Again {
 		cli.Say(p.cmd, "WARNING: An earlier command has written the same ones. Look whether those are on their way.")
+	} else if kind == requests.Withdrawals {
+		cli.Say(p.cmd, "A folder with a store of its own may have written the same ones: nothing would show that here.")
 	}
 	return nil
 }

@@ -95,11 +95,24 @@ type blameResult struct {
 	Evidence string `json:"evidence,omitempty"`
 }
 
+// novelty says what a command can know of whether an earlier one has written the same file. Each sending costs again.
+type novelty string
+
+const (
+	isFirst         novelty = "first"                // no earlier command can have written it
+	isFirstInStore  novelty = "first_in_this_store"  // none has that shares this folder's store; another folder may have
+	isFirstInFolder novelty = "first_in_this_folder" // none has in this folder; another folder may have
+	isRepeat        novelty = "repeat"               // an earlier command has written it
+	isUnknown       novelty = "unknown"              // this may be its first writing, or a restored or copied folder may repeat one
+)
+
 type depositsResult struct {
-	File string `json:"file"`
-	// New is true only if no earlier command can have handed these deposits out. Each sending costs again.
-	New bool `json:"new"`
+	File    string  `json:"file"`
+	Novelty novelty `json:"novelty"`
+	New     bool    `json:"new"` // its novelty is `first`
 }
+
+func depositsIn(path string, n novelty) depositsResult { return depositsResult{path, n, n == isFirst} }
 
 func resultOf(o *report.Outcome) outcomeResult {
 	result := outcomeResult{Done: o.Done, LeftOut: o.LeftOut, Epoch: o.Epoch, MaySign: o.MaySign.Keys}
@@ -110,10 +123,16 @@ func resultOf(o *report.Outcome) outcomeResult {
 		result.Blamed = append(result.Blamed, blameResult{b.Operator.Name, failureResult{b.Reason, b.Validators}, b.Evidence})
 	}
 	for _, file := range o.DepositFiles() {
-		result.Deposits = append(result.Deposits, depositsResult{file.Path, !o.Repeated && !file.Resumed})
+		n := isFirst
+		if o.Rewritten {
+			n = isRepeat
+		} else if o.Repeated || file.Resumed {
+			n = isUnknown
+		}
+		result.Deposits = append(result.Deposits, depositsIn(file.Path, n))
 	}
 	for _, path := range o.Recovered {
-		result.Deposits = append(result.Deposits, depositsResult{File: path})
+		result.Deposits = append(result.Deposits, depositsIn(path, isUnknown))
 	}
 	return result
 }

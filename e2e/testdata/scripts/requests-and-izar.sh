@@ -38,6 +38,8 @@ within 230 chain_has '"balance_gwei":128000000000' || fail "Izar did not consoli
 attest
 says '1 active, 3 exited' pool status
 refuses 'registration is over' pool izar register
+says '"novelty":"first_in_this_store"' pool request withdraw ${keys[0]} --amount 0.5 --json
+says '"novelty":"repeat"' pool request withdraw ${keys[0]} --amount 0.5 --json
 send request withdraw ${keys[0]} --amount 0.25
 within 30 chain_has '"balance_gwei":127750000000' || fail "nothing was withdrawn under Izar"
 refuses 'pool request exit' pool exit ${keys[0]} --yes $guardian

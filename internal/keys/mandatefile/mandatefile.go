@@ -36,9 +36,11 @@ type File struct {
 	Discarded []manifest.Digest `codec:"101,discarded_plans"`
 	// RevokesSome says that a revocation is meant to leave other delegations in force.
 	RevokesSome bool `codec:"102,revokes_some"`
+	// RevokesAll says that it is meant to end them all. An earlier release's draft may say neither.
+	RevokesAll bool `codec:"105,revokes_all"`
 	// WholeTopUp says that the mandates name all validators of a top-up. They leave out those that the log allows already.
 	WholeTopUp bool `codec:"103,whole_top_up"`
-	// PartOfTopUp says that they do not. A draft of v0.3.0 has neither.
+	// PartOfTopUp says that they do not. An earlier release's draft may say neither.
 	PartOfTopUp bool `codec:"104,part_of_top_up"`
 	// DeadEnd comes with a draft of `pool migrate`. The guardian signs it too, and `pool apply` puts it into the epilogue.
 	DeadEnd *poollog.Decided `codec:"110,dead_end"`

@@ -35,33 +35,10 @@ func (p *Pool) Apply(ctx context.Context, signed *mandatefile.File) error {
 	if err := c.complete(signed.Mandates, err); err != nil {
 		return err
 	}
-	if len(signed.Mandates) > 0 && len(signed.Mandates[0].Revoke) > 0 && !signed.RevokesSome {
-		return p.checkDraftRevokedAll(signed.Mandates[0].Revoke[0].Ed25519)
+	if signed.RevokesAll {
+		return p.checkAllRevoked()
 	}
 	return nil
-}
-
-// checkDraftRevokedAll is checkAllRevoked for a draft that may be of `pool revoke --all`, and names a key. v0.3.0's do not say.
-// But such a draft would have named each other key that had a delegation whenever this one had.
-func (p *Pool) checkDraftRevokedAll(named manifest.Key) error {
-	left := p.checkAllRevoked()
-	if left == nil {
-		return nil
-	}
-	spared, wasDelegated := p.State().DelegatedKeys(), false
-	for event, err := range p.Events() {
-		if err != nil {
-			return err
-		}
-		if event.After.Delegation(named) != nil {
-			spared = filter(spared, func(key mandate.SigningKey) bool { return event.After.Delegation(key.Ed25519) != nil })
-			wasDelegated = true
-		}
-	}
-	if wasDelegated && len(spared) > 0 {
-		return nil
-	}
-	return left
 }
 
 // enactRest is enact for those of a file's mandates that the log lacks.
@@ -106,30 +83,31 @@ func (p *Pool) withoutGuardian() *Pool {
 }
 
 // ApplyTopUps is Apply for the mandates of TopUp, and then does the rest of that.
-// If the file says that it lacks some of that top-up's validators, it writes nothing, and the outcome is nil.
+// If the file may lack some of that top-up's validators, it writes nothing, and the outcome is nil.
 func (p *Pool) ApplyTopUps(ctx context.Context, signed *mandatefile.File) ([]deposit.Data, *report.Outcome, error) {
-	if err := p.Apply(ctx, signed); err != nil {
-		return nil, nil, err
-	}
 	var keys []tbls.PublicKey
 	for _, m := range signed.Mandates {
 		for _, topUp := range m.TopUp {
 			keys = append(keys, topUp.Key.BLS)
 		}
 	}
-	if signed.PartOfTopUp {
-		return nil, nil, nil
+	if err := p.ReadLog(ctx); err != nil {
+		return nil, nil, err
+	}
+	first := signed.Mandates[0].TopUp[0]
+	isInDoubt := !signed.WholeTopUp && !signed.PartOfTopUp && p.allowedOthers(keys, first.Gwei) > 0
+	if isInDoubt && !p.State().AllowsTopUp(first) {
+		return nil, nil, errors.New("an earlier release's draft does not say whether it leaves out validators that have had this " +
+			"amount before. Nothing was changed: draft it again with `splitkey pool top-up`")
+	}
+	if err := p.Apply(ctx, signed); err != nil || signed.PartOfTopUp || isInDoubt {
+		return nil, nil, err
 	}
 	var sent []mandate.Mandate
 	if len(p.last.mandates) == len(signed.Mandates) {
 		sent = signed.Mandates
 	}
-	gwei := signed.Mandates[0].TopUp[0].Gwei
-	deposits, outcome, err := p.withoutGuardian().topUp(ctx, keys, gwei, sent)
-	if len(deposits) > 0 && !signed.WholeTopUp {
-		outcome.MayLack = p.allowedOthers(keys, gwei)
-	}
-	return deposits, outcome, err
+	return p.withoutGuardian().topUp(ctx, keys, first.Gwei, sent)
 }
 
 // allowedOthers counts the validators besides some for which the log allows a top-up of an amount. A draft leaves those out.

@@ -103,7 +103,7 @@ func (p *Pool) Revoke(ctx context.Context, keys []manifest.Key) ([]manifest.Key,
 		return []mandate.Order{order}, nil
 	})
 	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
-		unsigned.File.RevokesSome = areNamed
+		unsigned.File.RevokesSome, unsigned.File.RevokesAll = areNamed, !areNamed
 	}
 	if err != nil {
 		return nil, err
@@ -116,13 +116,21 @@ func (p *Pool) Revoke(ctx context.Context, keys []manifest.Key) ([]manifest.Key,
 
 // checkAllRevoked follows a revocation of all keys. Its mandate names those of its draft's time, and a later one stays.
 func (p *Pool) checkAllRevoked() error {
-	for _, d := range p.State().Delegations {
-		if d.CheckTime(time.Now()) == nil {
-			return fmt.Errorf("THE KEY %v STILL HAS ITS DELEGATION, since the revocation does not name it. "+
-				"If that was to end all delegations, run `splitkey pool revoke --all` again", d.Key.Ed25519)
-		}
+	if left := p.KeysStillDelegated(); len(left) > 0 {
+		return fmt.Errorf("THE KEY %v STILL HAS ITS DELEGATION, since the revocation does not name it. "+
+			"To end all delegations, run `splitkey pool revoke --all` again", left[0])
 	}
 	return nil
+}
+
+// KeysStillDelegated returns the keys whose delegations are in force.
+func (p *Pool) KeysStillDelegated() (keys []manifest.Key) {
+	for _, d := range p.State().Delegations {
+		if d.CheckTime(time.Now()) == nil {
+			keys = append(keys, d.Key.Ed25519)
+		}
+	}
+	return keys
 }
 
 func (c *command) awaitRevoked(keys []manifest.Key) error {

@@ -8,24 +8,23 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
 func TestAnEarlierReleasesRevocationMaySpareALaterKey(t *testing.T) {
-	known.Bug(t, "W1427", "pool revoke --all")
 	inWorld(t, 4, func(w *world) {
 		first := must(w.open(w.copyFolder("other", folder.KeyFile)).Delegate(w.Context(), delegation(9, 0)))
-		w.delegate(delegation(9, 0))
+		later := w.delegate(delegation(9, 0))
 		w.sendGuardianAway()
 		file := w.signOffline(errorOf(w.pool.Revoke(w.Context(), []manifest.Key{first})))
 		file.RevokesSome = false
 		w.ok(w.pool.Apply(w.Context(), file))
 		w.equal("delegations", len(w.pool.Delegations()), 1)
+		w.equal("keys that are left", w.pool.KeysStillDelegated(), []manifest.Key{later})
 	})
 }
 
-func TestAnEarlierReleasesDraftOfAUsualTopUpIsNew(t *testing.T) {
+func TestAnEarlierReleasesDraftOfAUsualTopUpIsDraftedAgainAndNew(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		var keys []tbls.PublicKey
 		for _, c := range w.create(four, four) {
@@ -36,6 +35,10 @@ func TestAnEarlierReleasesDraftOfAUsualTopUpIsNew(t *testing.T) {
 		w.sendGuardianAway()
 		file := w.signOffline(lastError(w.pool.TopUp(w.Context(), keys[1:], deposit.GweiPerEther)))
 		file.WholeTopUp = false
+		records := w.pool.State().Records
+		w.refused("draft it again", lastError(w.pool.ApplyTopUps(w.Context(), file)))
+		w.equal("records", w.pool.State().Records, records)
+		file = w.signOffline(lastError(w.pool.TopUp(w.Context(), keys[1:], deposit.GweiPerEther)))
 		signed, outcome, err := w.pool.ApplyTopUps(w.Context(), file)
 		w.ok(err)
 		w.equal("the draft's file is written and new", len(signed) == 1 && !outcome.Repeated, true)
@@ -43,7 +46,7 @@ func TestAnEarlierReleasesDraftOfAUsualTopUpIsNew(t *testing.T) {
 }
 
 func TestADraftOfPartOfATopUpCallsNoDepositNewTwice(t *testing.T) {
-	for name, isOld := range map[string]bool{"by v0.3.0": true, "by this release": false} {
+	for name, isOld := range map[string]bool{"that an earlier release has applied": true, "by this release": false} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 4, func(w *world) {
 				var keys []tbls.PublicKey
@@ -54,17 +57,15 @@ func TestADraftOfPartOfATopUpCallsNoDepositNewTwice(t *testing.T) {
 				w.ok(lastError(w.pool.TopUp(w.Context(), keys[:1], deposit.GweiPerEther)))
 				w.ok(os.RemoveAll(w.pool.Folder().Path(folder.TopUpsDir)))
 				w.sendGuardianAway()
-				file, rest := w.signOffline(lastError(w.pool.TopUp(w.Context(), keys, deposit.GweiPerEther))), keys
+				file := w.signOffline(lastError(w.pool.TopUp(w.Context(), keys, deposit.GweiPerEther)))
 				if isOld {
-					file.PartOfTopUp, rest = false, keys[:1]
+					file.PartOfTopUp = false
+					w.ok(w.pool.Apply(w.Context(), file))
 				}
-				signed, outcome, err := w.pool.ApplyTopUps(w.Context(), file)
-				w.equal("deposits", []any{len(signed), err}, []any{len(keys) - len(rest), nil})
-				if isOld {
-					w.equal("key, repeated, and left out", []any{signed[0].PublicKey, outcome.Repeated, outcome.MayLack}, []any{keys[1], false, 1})
-				}
-				signed, outcome, err = w.pool.TopUp(w.Context(), rest, deposit.GweiPerEther)
-				w.equal("the rest, and repeated", []any{len(signed), w.done(outcome, err).Repeated}, []any{len(rest), true})
+				signed, _, err := w.pool.ApplyTopUps(w.Context(), file)
+				w.equal("deposits", []any{len(signed), err}, []any{0, nil})
+				signed, outcome, err := w.pool.TopUp(w.Context(), keys, deposit.GweiPerEther)
+				w.equal("all, and repeated", []any{len(signed), w.done(outcome, err).Repeated}, []any{len(keys), true})
 			})
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -77,10 +78,11 @@ func (p *Pool) topUp(
 	if err := c.publish(nil); err != nil {
 		return nil, nil, err
 	}
+	_, isAbsent := os.Stat(topUps.Path())
 	if err := manifest.Save(topUps.Path(), signed); err != nil {
 		return nil, nil, err
 	}
-	outcome.Deposits, outcome.Repeated = topUps.Path(), repeated
+	outcome.Deposits, outcome.Repeated, outcome.Rewritten = topUps.Path(), repeated, repeated && isAbsent == nil
 	return signed, outcome, nil
 }
 

@@ -30,7 +30,7 @@ type Outcome struct {
 	Recovered []string      // the paths of deposit data that an earlier command may have given out already
 	Resumed   bool          // an earlier command made some of the validators in Deposits
 	Repeated  bool          // the log allowed some of the top-ups in Deposits before this command
-	MayLack   int           // how many more validators the top-up may have named, if v0.3.0 has drafted it
+	Rewritten bool          // and this folder had their file already
 	NoDeposit int           // how many of those that are done were reshared, and still have no deposit here
 
 	Unchanged int     // how many of those that are done were imported before, and have got no new doppelganger check
