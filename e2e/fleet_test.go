@@ -214,6 +214,16 @@ func (f *fleet) beginCounting() {
 	f.note("every key attests")
 }
 
+// expectNoVotes watches some epochs after the present one.
+func (f *fleet) expectNoVotes(signers string, epochs duty.Epoch) {
+	f.Helper()
+	from := f.overview().Epoch
+	f.eventually("those epochs have passed", func() bool { return f.overview().Epoch > from+epochs })
+	if voted := slices.DeleteFunc(f.overview().Validators, func(v chain.ValidatorResult) bool { return v.LastAttested <= from }); len(voted) > 0 {
+		f.Errorf("%s have signed for %d keys", signers, len(voted))
+	}
+}
+
 func (f *fleet) expectNoneMissed() {
 	f.Helper()
 	var votes, blocks chain.Tally
@@ -231,11 +241,12 @@ func (f *fleet) expectNoneMissed() {
 	}
 }
 
+// isReady also holds for an operator that awaits its pool's migration.
 func (f *fleet) isReady(name string) bool {
 	client, err := monitor.Find(f.path(name, operator.StatusFile))
 	if err != nil {
 		return false
 	}
 	status, _ := client.Status(f.Context())
-	return status.Ready
+	return status.Ready || len(status.Unmigrated) > 0
 }

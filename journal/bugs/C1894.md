@@ -13,3 +13,5 @@
 **Not built.** The members could go on once 2f + 1 holders have said that their shares have ended.
 
 **Test.** Expected to fail: `TestAKeyWhoseMoveIsLeftOutSignsOnAfterADealingWithItsHolders`.
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** Still open, and unchanged. The certificate that ends the share is still all that stops restored former members beside holders on an earlier release.

@@ -1,6 +1,6 @@
 # M1040: a queued key waits for the migration if over f of its members had no active key when they upgraded
 
-**Status.** Open.
+**Status.** Closed by [the retirement](../decisions/retiring-the-old-programs.md), and not cured: every key now waits for the migration. The rest of this file is from before that.
 
 **Found by** the author of the fix for [M547](M547.md), as what that fix leaves.
 

@@ -18,3 +18,5 @@ We had first refused to go by seats, since only the member's files of lost and d
 **Cost.** Once it hears of an opening that it has not read as final, a member goes through its vault at each hearing.
 
 **Tests.** `TestAHaltOfAnotherCommitteesKeyEndsNoLease` and `TestAnyOpeningEndsTheLeaseOfAShareThatOnlyTheVaultShows`.
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** There is no lease. A share of the old log signs only once its own member has read the final opening. Members on v0.3.1 keep the rules of that release.

@@ -1,6 +1,6 @@
 # M1600: an unmigrated pool stops while its execution nodes are down
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). v0.3.0 did not have it.
+**Status.** Closed by [the retirement](../decisions/retiring-the-old-programs.md), and not cured: an unmigrated pool signs nothing at all. A migrated one needs no reading: `TestMigratedSharesSignOnWithNoExecutionNodes`. The rest of this file is from before that.
 
 **Found by** the second reader of the changed tests. The fix of [S544](S544.md) had it as a cost, and had given its test an easier case.
 

@@ -17,3 +17,5 @@ But in a test in virtual time, the witnesses had replaced the guardian while fou
 Those operators have the same disks, and hear the same, as when the witnesses are lost. So any safe fix needs the delay on the lane, in which the true guardian can object, and v0.3.0's readers know no such record.
 
 **Tests.** Marked as expected to fail: `TestAPoolMigratesWithoutHalfOfItsWitnesses` (`internal/pool/migration`).
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** Still open, and worse: such a pool signs nothing on the new release, and must stay on v0.3.1.

@@ -20,3 +20,5 @@ Since [S1300](S1300.md) that record also ends each lease, so upgraded members si
 **Cost.** None. A reader on v0.3.0 stays barred until it upgrades.
 
 **Tests.** `TestAFormerGuardianAloneCannotBarTheMigration` and `TestAnotherGuardiansTakeoverHelpsNoFormerOneToBarTheMigration`. Marked as expected to fail: `TestAFormerGuardianThatHasSignedATakeoverCannotBarTheMigration`.
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** Still open, and worse: such a pool signs nothing on the new release, and must stay on v0.3.1.

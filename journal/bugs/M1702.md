@@ -1,6 +1,6 @@
 # M1702: an unmigrated pool that proposes all blocks can stop for good
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). v0.3.0 did not have it. Case: none; a test in virtual time shows the lease's end.
+**Status.** Closed by [the retirement](../decisions/retiring-the-old-programs.md), and not cured: an unmigrated pool signs nothing at all. One that proposes all blocks of its chain must migrate on v0.3.1, since no opening could become final. The rest of this file is from before that.
 
 **Found by** an outside tester, by reading. [S1581](S1581.md) had it as a cost.
 

@@ -1,6 +1,6 @@
 # M422: members that upgrade with no execution node stop their committee
 
-**Status.** Open.
+**Status.** Closed by [the retirement](../decisions/retiring-the-old-programs.md), and not cured: a member with no execution node reads no opening, so it signs nothing. That is now the rule, and the status says so. The rest of this file is from before that.
 
 **How it shows.** v0.2.0 needs no execution node. An upgraded member with none has no view of its start, so only 2f + 1 peers that still plan can pass its start check. [The twelfth check](../evidence/twelfth-check.md) landed 54 of 234 possible duties that way.
 Since the fix of [S544](S544.md), such a member also needs f + 1 upgraded witnesses that read the lane. So a pool with no node stops even if it upgrades one by one.

@@ -18,3 +18,5 @@ We had first refused this for its cost. A second reader pointed out that this le
 A pool that follows the upgrade's steps has no such record on its lane, and signs throughout.
 
 **Tests.** `TestAnOpeningByAGuardianWhoseConfirmationWeMissedEndsTheLease`. Its twin, `TestAGuardianThatNeverTookOverEndsNoLease`, is now marked as X941.
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** There is no lease. A share of the old log signs only once its own member has read the final opening. Members on v0.3.1 keep the rules of that release.

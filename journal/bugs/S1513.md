@@ -15,3 +15,5 @@ A lost file of dropped entries did not show, so witnesses would have renewed the
 **Cost.** A member that starts with no definition plans for no key of the old log, even if the pool has migrated. It still adopts the plans of 2f + 1 others. `splitkey serve` ends that.
 
 **Tests.** `TestALeaseStillEndsOnceThePoolsDefinitionIsLost`, `TestAStartWithNoDefinitionHasNoLease`, `TestALostDefinitionFailsTheDoctor` and `TestARestartIsRefusedOnceTheDefinitionOfOurSharesPoolIsGone`.
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** There is no lease. A share of the old log signs only once its own member has read the final opening. Members on v0.3.1 keep the rules of that release.

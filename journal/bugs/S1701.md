@@ -13,3 +13,5 @@
 **Cost.** A member whose node fails in those two epochs signs on only while f + 1 witnesses can give their word.
 
 **Tests.** `TestOnlyAFinalOpeningLiftsTheLease` and `TestWitnessesRenewALeaseUntilTheOpeningIsFinal`.
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** There is no lease. A share of the old log signs only once its own member has read the final opening. Members on v0.3.1 keep the rules of that release.

@@ -14,3 +14,5 @@ To end such a key instead would have stopped every left-out validator for good, 
 **Cost.** If more than f holders of a left-out key are away for over two epochs, it waits for their `splitkey vouch`. Each member keeps a set of its migrated keys in memory. [S515](S515.md) applies as before.
 
 **Tests.** `TestAnOpeningThatLacksAGeneratedKeyBringsBackNoFormerMembers`, in which two committees voted before the fix, and the mutant `opening-passes-a-left-out-key`.
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** The rule of recent use is gone. An opening carries no key that it lacks, so both committees stop, and the key can only leave by a withdrawal request.

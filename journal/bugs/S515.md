@@ -1,6 +1,6 @@
 # S515: before the migration, young images pass the start check after a hidden move
 
-**Status.** Narrowed, and open. No rule among the former members closes it and still lets an upgrade sign throughout.
+**Status.** Fixed by [the retirement](../decisions/retiring-the-old-programs.md): no share of the old log signs before the opening is final. Members on v0.3.1 keep the bug. `TestNoRestoreUnderAnEarlierReleaseBringsBackAKeyThatMovedWhileItWasQueued` has lost its mark, and passes. The rest of this file is from before that.
 
 Case: none; the model and the [drawn upgrades](../evidence/drawn-upgrades.md) show it
 

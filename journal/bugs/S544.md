@@ -11,7 +11,7 @@ Case: halted-key-old-members
 **Cause.** Only the opening has the halt. A member must read the lane again only once its key has lain idle, and v0.2.0 never reads it.
 
 **Fix.** Until a member has read the opening, it plans under a lease of two epochs. That runs from a reading of the lane which shows no opening that concerns it: its own, or one by each of f + 1 witnesses.
-An opening passes an idle key only once each lease has ended. [The model](../../model/chainlog/leases.go) has a control for each part.
+An opening passes an idle key only once each lease has ended. The model (`model/chainlog/leases.go`, since deleted) has a control for each part.
 
 An opening that a member sees and cannot fold ends its lease too: [S1300](S1300.md).
 
@@ -32,3 +32,5 @@ A member with no definition of the pool gets no lease: [S1513](S1513.md).
 With no node, a halt of one of its keys stops a member's other keys of that pool too. Some former or named guardians can stop an unmigrated pool: [S1300](S1300.md). There are three optional fields.
 
 **Tests.** `TestAHaltThatTheMembersCannotReadStopsTheirKey`, `otherwitnesses_test.go`, the two `lease_test.go`, and the mutants `lease-*`. The [drawn upgrades](../evidence/drawn-upgrades.md) change the witnesses, and excuse no such case.
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** There is no lease. A share of the old log signs only once its own member has read the final opening. Members on v0.3.1 keep the rules of that release.

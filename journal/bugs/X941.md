@@ -19,3 +19,5 @@
 | A later opening by the reader's own guardian overrules the named one's | Operators restored to between the naming and the confirmation then take a second opening from the replaced guardian: S170 again |
 
 **Test.** Marked as expected to fail: `TestAGuardianThatNeverTookOverCannotBarTheMigration` and `TestAGuardianThatNeverTookOverEndsNoLease`.
+
+**Since [the retirement](../decisions/retiring-the-old-programs.md).** Still open, and worse: such a pool signs nothing on the new release, and must stay on v0.3.1, whose lease that record does not end. The lease's test has gone with the lease.

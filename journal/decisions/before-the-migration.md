@@ -1,5 +1,7 @@
 # The start check before a pool's migration
 
+These rules were [retired](retiring-the-old-programs.md) after v0.3.1.
+
 ## The problem
 
 The start check trusted a pool's old log as it trusts the chain. Outside tests slashed validators in four ways through that: [S500](../bugs/S500.md), [S503](../bugs/S503.md), [S504](../bugs/S504.md) and [S505](../bugs/S505.md).

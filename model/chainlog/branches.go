@@ -20,7 +20,7 @@ type branches struct {
 	comparesHeights    bool // it takes a copy that is not ahead for a part of its own
 	forgetsOwnCopy     bool // it does not look at what the folder's copy loses
 	believesAnyEntry   bool // it takes a dropped entry that has no votes
-	clearsIdle         bool // before the opening, views clear a generation that has no recent plan
+	clearsIdle         bool // before the opening, a generation signs that has no recent plan. The product signs with none at all
 	noDeadEnd          bool // after the opening, upgraded operators show nothing to the old program
 	signsDropped       bool // after the opening, members sign with a generation that the lane lacks
 }

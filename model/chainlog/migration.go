@@ -10,7 +10,7 @@ const (
 	sameEnd = "same_end"
 	// canMigrate: whatever has happened, the lane can still be opened.
 	canMigrate = "can_migrate"
-	// canRestart: whatever has happened, the members can still get a view of a start, with no command.
+	// canRestart: whatever has happened, the members can still get a view of a start.
 	canRestart = "can_restart"
 
 	movesOnTheLane = "goal: a key moves in the old log, and then on the lane"
@@ -23,8 +23,6 @@ const (
 // no witnesses, and act as one. A restore takes their limit and any part of their old log.
 // The zero value of each switch is the rule.
 type migrations struct {
-	noCommand bool // nobody opens the lane: a setting, and no control
-
 	signsWhileOld  bool // a witness says where its log ends while it can still vote
 	fewEnds        bool // f+1 witnesses' ends open the lane
 	ownEnd         bool // a reader goes on from its own last entry
@@ -32,14 +30,11 @@ type migrations struct {
 	haltsNothing   bool // a key that the guardian accepts in spite of such a lock signs on
 	viewsAnyLog    bool // a member that cannot explain an opening takes a view all the same
 	opensAgain     bool // an opening counts after one that its reader cannot explain
-	hearsNobody    bool // before the opening, a member takes a view without asking the witnesses
-	ignoresLocks   bool // or asks them only for their entries
+	viewsUnopened  bool // before the opening, a member takes a view by its copy of the old log
 	dropsHistories bool // the lane begins with no histories
 	ignoresFloor   bool // a member hands over although its own certificate lies over the lane's history
 	liftsFence     bool // a move for which nobody shows a handover is in no view until it is certified on the lane
 	closesByVote   bool // the old witnesses must decide the end
-	waitsToOpen    bool // there is no view before the opening
-	strictVault    bool // or after it, for a member that has had an entry after the end
 }
 
 type oldEntry int8
@@ -75,7 +70,7 @@ type migrationState struct {
 	end             int8
 
 	upgraded, limit bool // the first members
-	height, seen    int8 // in their old log's file, and in their vault
+	height          int8 // in their old log's file
 	floor           bool // their certificate has the later history
 
 	oldMoved, laneMoved bool // certified
@@ -109,7 +104,7 @@ func (m migrations) steps(s migrationState, take func(migrationState, label)) {
 		step(func(s *migrationState) { s.reopened = true }, "a restored folder, beside restored witnesses, opens the lane again")
 	}
 	for end := range int8(oldHeights + 1) {
-		if !s.opened && !m.noCommand {
+		if !s.opened {
 			m.openings(s, end, step)
 		}
 	}
@@ -178,17 +173,13 @@ func (m migrations) view(s migrationState) (upTo int8, showsLane, exists bool) {
 	case !s.upgraded:
 		return 0, false, false
 	case s.opened && s.height >= s.end:
-		return s.end, true, s.seen <= s.end+int8(count(!m.strictVault))
+		return s.end, true, true
 	case s.reopened && !s.has(otherEntry, s.height):
 		return s.height, false, true
-	case s.opened && !m.viewsAnyLog, m.waitsToOpen:
-		return 0, false, false
+	case s.opened:
+		return s.height, false, m.viewsAnyLog
 	}
-	// Once the lane is open, any number of witnesses may be restored too.
-	showNoMore := s.witnessesThat(func(w oldWitness) bool {
-		return w.height <= s.height && (m.ignoresLocks || !s.locksAMove(w, s.height))
-	})
-	return s.height, false, s.opened || m.hearsNobody || showNoMore >= honestQuorum
+	return s.height, false, m.viewsUnopened
 }
 
 func (m migrations) memberSteps(s migrationState, step stepper[migrationState]) {
@@ -196,7 +187,6 @@ func (m migrations) memberSteps(s migrationState, step stepper[migrationState]) 
 	if next := s.height + 1; next <= oldHeights && s.decided(next) {
 		step(func(s *migrationState) {
 			if s.height = next; !s.upgraded {
-				s.seen = next
 				s.floor = s.floor || s.entries[next] == historyEntry
 			}
 		}, "they get entry %d", next)
@@ -207,7 +197,7 @@ func (m migrations) memberSteps(s migrationState, step stepper[migrationState]) 
 	for height := range s.height + 1 {
 		// A history from after the end is only in the members' certificates. The model loses none of those.
 		restore := func(s *migrationState) {
-			s.upgraded, s.limit, s.height, s.seen = true, false, height, min(s.seen, height)
+			s.upgraded, s.limit, s.height = true, false, height
 		}
 		step(restore, "they are restored with %d entries, and run the new program", height)
 	}
@@ -239,13 +229,11 @@ func (m migrations) restarts(s migrationState) bool {
 }
 
 func (m migrations) broken(s migrationState) []string {
-	_, showsLane, hasView := m.view(s)
 	acknowledged := s.witnessesThat(func(w oldWitness) bool { return w.heightWhileOld > s.end }) >= honestQuorum
 	return failing(map[string]bool{
 		noOverlap:      s.oldSigns && !s.byThief, // who can also vouch
 		keepsHistory:   s.underHistory,
 		keepsEntries:   s.opened && acknowledged,
-		canRestart:     showsLane && !hasView,
 		sameEnd:        s.otherEnd,
 		movesOnTheLane: s.oldMoved && s.laneMoved,
 	})

@@ -13,15 +13,15 @@ import (
 
 // exchanges says which key exchange a side of each version may use with us.
 var exchanges = []struct {
-	version  int
-	exchange tls.CurveID
-	links    bool
+	version           int
+	exchange          tls.CurveID
+	links, takesCalls bool
 }{
-	{FirstHybrid - 1, tls.X25519, true},
-	{Version, tls.X25519, false},
-	{Version, tls.X25519MLKEM768, true},
-	{Version + 1, tls.X25519, false},
-	{Version + 1, tls.X25519MLKEM768, true},
+	{FirstHybrid - 1, tls.X25519, false, true},
+	{Version, tls.X25519, false, false},
+	{Version, tls.X25519MLKEM768, true, true},
+	{Version + 1, tls.X25519, false, false},
+	{Version + 1, tls.X25519MLKEM768, true, true},
 }
 
 func twoWith(version int, exchanges ...tls.CurveID) (hello, *tls.Config) {
@@ -51,7 +51,7 @@ func callAs(n *node, conn net.Conn, own hello, config *tls.Config) error {
 	return errors.Join(err, exchange.awaitAnswer(), exchange.prove(stepConfirmation), repeatHellos(tls.Client(conn, config), own, n.self))
 }
 
-func TestOnlyTheLastReleaseLinksWithoutMLKEM(t *testing.T) {
+func TestOnlyACallToTheOldestReleaseGoesWithoutMLKEM(t *testing.T) {
 	tier.RealTime(t)
 	t.Parallel()
 	for _, c := range exchanges {
@@ -69,7 +69,7 @@ func TestOnlyTheLastReleaseLinksWithoutMLKEM(t *testing.T) {
 
 		address, _ = answerAs(t, own, config)
 		conn, err := Call(t.Context(), sockets.TCP, address, listed(2, address).Identity, own.network, key(7))
-		if (err == nil) != c.links || c.links && IsHybrid(conn) != (c.version >= FirstHybrid) {
+		if (err == nil) != c.takesCalls || c.takesCalls && IsHybrid(conn) != (c.version >= FirstHybrid) {
 			t.Errorf("a client calls %+v: %v", c, err)
 		}
 	}

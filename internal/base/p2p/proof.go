@@ -102,7 +102,9 @@ func (p *proofs) knock(callee ed25519.PublicKey) (_ hello, err error) {
 	if err := p.prove(stepKnock, opening...); err != nil {
 		return hello{}, err
 	}
-	p.other, err = readHello(p.conn, p.own.network)
+	if p.other, err = readHello(p.conn, p.own.network); err == nil && !p.own.isClient() {
+		err = p.other.checkLinks()
+	}
 	return p.other, err
 }
 

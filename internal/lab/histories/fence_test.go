@@ -1,7 +1,6 @@
 package histories
 
 import (
-	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
@@ -21,7 +20,7 @@ func (p *process) startFence() {
 	p.fence = &fence{guard: slashing.NewGuard(must(slashing.Open(p.disk, slashing.Owner{})), w.chain), start: w.epoch()}
 	p.fence.checker = startcheck.New(startcheck.Config{
 		Logs: p.logs, Vault: p.manager.ShareDB.Contents, Send: p.Send, Log: noLog,
-		VersionOf: func(id) int { return p2p.Version },
+		IsLinked: func(id) bool { return true },
 		Viewed: func(view recovery.View) {
 			w.locked(func() {
 				p.fence.guard.SetView(view.Pool, view.View)

@@ -22,6 +22,7 @@ func TestAPoolMigratesAlthoughOnlyItsFolderLeadsToTheWholeOldLog(t *testing.T) {
 			h.restore(committees[0], true)
 			h.start(committees[0]...)
 			time.Sleep(2 * epoch)
+			h.firstSentIn = h.overview().Epoch
 			if h.must(h.tryToMigrate()); h.pool.State().OldEnd != log.state.Entry {
 				h.Error("the opening has left entries out")
 			}

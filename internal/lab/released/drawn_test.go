@@ -1,6 +1,7 @@
 package released_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -33,15 +34,12 @@ var (
 	upgrades  = flag.Uint64("upgrades", 8, "how many drawn upgrades to run")
 )
 
-// openFreshImage is drawn too, and counted. Before the opening, an image that is at most two epochs old looks like a power cut.
-const openFreshImage = "OPEN: two committees before the opening, after the restore of a fresh image"
-
 // firstWithOtherWitnesses is the first seed that may change the witnesses. The earlier ones keep their histories.
 const firstWithOtherWitnesses = 20_001
 
 // TestDrawnUpgrades runs whole operators from v0.2.0's folders, through moves, outages of machines and of each kind of
 // node, restores, forks, takeovers, true vouches and the migration. No two committees may publish a vote of one key in one
-// epoch, and no halted key may vote. `make upgrade-histories` runs many, and counts their cases.
+// epoch, and no key may vote that is halted or not yet migrated. `make upgrade-histories` runs many, and counts their cases.
 func TestDrawnUpgrades(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
@@ -82,8 +80,7 @@ type history struct {
 	beforeMove oldBranch // the old log of the first images
 	branches   int
 
-	openedIn, healedIn duty.Epoch // zero until then
-	freshImageIn       duty.Epoch
+	firstSentIn, openedIn, healedIn duty.Epoch // zero until then
 }
 
 func runUpgrade(t *testing.T, seed uint64, play func(*history)) {
@@ -229,15 +226,12 @@ func (h *history) restore(names []string, toFirst bool) {
 	h.tell("machines are restored", names, "to their first images:", toFirst)
 	h.stop(names...)
 	for _, name := range names {
-		m, now := h.machines[name], h.overview().Epoch
+		m := h.machines[name]
 		from := m.images[len(m.images)-1]
 		if toFirst {
 			from = m.images[0]
 		}
-		if now <= from.epoch+2 && h.openedIn == 0 && h.freshImageIn == 0 {
-			h.freshImageIn = now
-		}
-		h.copyFolder(from.path, h.Path(name))
+		h.copyFolder(from, h.Path(name))
 		m.restored = true
 	}
 }
@@ -312,6 +306,7 @@ func (h *history) migrateAnyhow(cutOff bool) {
 	}
 	var sentIn duty.Epoch
 	err := h.pool.Migrate(h.ctx, choices, vault.Light, func(*migration.OldLog) { sentIn = h.overview().Epoch })
+	h.firstSentIn = cmp.Or(h.firstSentIn, sentIn)
 	if err != nil && !h.pool.State().Opened { // a later step can fail too, such as the claims
 		h.tell("the migration is refused", err)
 		return
@@ -345,10 +340,8 @@ func (h *history) judge() {
 		halted[v.PublicKey] = v.Halted
 	}
 	failures := map[string]duty.Epoch{}
-	blame := func(v vote, what, excuse string) {
-		if excuse != "" {
-			h.cases[excuse] = true
-		} else if failure := fmt.Sprintf("%s: validator %d", what, v.validator); failures[failure] == 0 || v.epoch < failures[failure] {
+	blame := func(v vote, what string) {
+		if failure := fmt.Sprintf("%s: validator %d", what, v.validator); failures[failure] == 0 || v.epoch < failures[failure] {
 			failures[failure] = v.epoch
 		}
 	}
@@ -358,37 +351,16 @@ func (h *history) judge() {
 			h.cases["a key votes in the end"] = true
 		}
 		if v.committee == 1 && h.votes[vote{v.validator, v.epoch, 0}] {
-			blame(v, "two committees", h.excuseOfOverlap(v))
+			blame(v, "two committees")
 		}
-		if halted[h.Seen.Validators[v.validator].PublicKey] && v.epoch > h.openedIn {
-			blame(v, "a halted key signs", "")
+		if halted[h.Seen.Validators[v.validator].PublicKey] {
+			blame(v, "a halted key signs")
+		}
+		if h.firstSentIn == 0 || v.epoch <= h.firstSentIn {
+			blame(v, "a key signs before the opening")
 		}
 	}
 	for _, failure := range slices.Sorted(maps.Keys(failures)) {
 		h.Errorf("%s, from epoch %d", failure, failures[failure])
 	}
-}
-
-func (h *history) excuseOfOverlap(second vote) string {
-	first := vote{second.validator, second.epoch, 0}
-	if h.freshImageIn != 0 && h.freshImageIn <= second.epoch && (h.openedIn == 0 || h.signsOn(first) || h.signsOn(second)) {
-		return openFreshImage
-	}
-	return ""
-}
-
-// signsOn reports whether a vote's committee has never lain idle for over two epochs since the opening, and the faults
-// have yet to end.
-func (h *history) signsOn(v vote) bool {
-	if v.epoch >= h.healedIn {
-		return false
-	}
-	for last := v.epoch; last > h.openedIn; {
-		if v.epoch--; v.epoch+2 < last {
-			return false
-		} else if h.votes[v] {
-			last = v.epoch
-		}
-	}
-	return true
 }

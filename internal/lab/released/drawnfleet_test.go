@@ -56,12 +56,7 @@ type machine struct {
 	stop     func() // nil while it is off
 	nodes    [2]*memnet.Host
 	restored bool
-	images   []image
-}
-
-type image struct {
-	path  string
-	epoch duty.Epoch
+	images   []string // their paths
 }
 
 // vote is an attestation that a member of a committee has published.
@@ -220,8 +215,8 @@ func (f *fleet) copyFolder(from, to string) {
 func (f *fleet) takeImages(names ...string) {
 	for _, name := range names {
 		m := f.machines[name]
-		taken := image{f.Path(fmt.Sprint(name, ".", len(m.images))), f.overview().Epoch}
-		f.copyFolder(f.Path(name), taken.path)
+		taken := f.Path(fmt.Sprint(name, ".", len(m.images)))
+		f.copyFolder(f.Path(name), taken)
 		m.images = append(m.images, taken)
 	}
 }

@@ -65,10 +65,14 @@ func TestAnOpeningThatLacksAGeneratedKeyBringsBackNoFormerMembers(t *testing.T) 
 				h.Fatal("the pool has not migrated")
 			}
 			time.Sleep(2 * epoch)
-			h.expectEveryKeyToSign("after the migration")
+			for i, votes := range h.votesIn(5) {
+				if isLeftOut := i == validator; isLeftOut && votes > 0 || !isLeftOut && votes < 4 {
+					h.Errorf("validator %d has landed %d votes, and is left out: %v", i, votes, isLeftOut)
+				}
+			}
 			h.judge()
-			if last := h.overview().Epoch - 1; !h.votes[vote{validator, last, 1}] {
-				h.Error("the key's holders have stopped")
+			for _, name := range []string{"alice", "frank"} {
+				h.expectConcern(name, "the migration of tidewell has left out 1 validator")
 			}
 		})
 	})

@@ -32,8 +32,8 @@ func migratePastLaterWitnesses(t *testing.T, haveNodes bool, alsoLost ...func(*o
 			time.Sleep(epoch)
 			h.migrateAnyhow(true)
 			time.Sleep(4 * epoch)
-			if h.judge(); !h.cases["the pool migrates"] || !h.cases["committee 2 votes"] {
-				h.Fatalf("the history has only these cases: %v", h.cases)
+			if h.judge(); !h.cases["the pool migrates"] || !h.cases["committee 1 votes"] || h.cases["committee 2 votes"] {
+				h.Fatalf("the history has these cases: %v", h.cases)
 			}
 		})
 	})

@@ -67,6 +67,7 @@ func TestEachReleasesFoldersOpenSignMigrateAndReshare(t *testing.T) {
 				r.useUnmigrated()
 				r.migrate()
 				r.expectEveryKeyToSign("after the migration")
+				r.expectConcern("alice", "")
 				r.refresh()
 				r.expectEveryKeyToSign("after a resharing")
 			})

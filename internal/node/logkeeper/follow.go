@@ -58,7 +58,6 @@ func (p *pool) update(ctx context.Context) {
 	}
 	if r.head.state.Opened {
 		p.offered.Store(nil)
-		p.renewUntilFinal(ctx, &r)
 	}
 	if ctx.Err() != nil {
 		return

@@ -9,7 +9,8 @@ import (
 )
 
 // An operator that has stopped serving a pool still does duties with its shares. Its own start check and its peers'
-// need its view for those, so it reads that pool's log for as long as it has a share. Nothing else acts on that log.
+// need its view for those, so it reads that pool's log for as long as it has a share. Nothing else acts on that log,
+// but for its opening, which carries the shares of an old log.
 
 // WithStopped is a Keeper whose Pools and Head also have the stopped pools.
 type WithStopped struct{ *Keeper }
@@ -21,6 +22,16 @@ func (k WithStopped) Pools() []manifest.Digest { return slices.Collect(maps.Keys
 func (k WithStopped) Head(id manifest.Digest) *poolstate.State {
 	if r := k.linkedReadingsOf(id); r != nil {
 		return r.head.state
+	}
+	return nil
+}
+
+// FinalOfAny is Final for a served or a stopped pool. It gives the pool's files a moment to load.
+func (k *Keeper) FinalOfAny(id manifest.Digest) *poolstate.State {
+	if p := k.linkedPools()[id]; p != nil {
+		if r := p.brief(); r != nil {
+			return r.final.state
+		}
 	}
 	return nil
 }

@@ -51,6 +51,8 @@ var catalogue = []check{
 	// The operator was made with a TPM that it cannot reach. It attests only under epoch plans that 2f + 1 other members
 	// confirm.
 	{name: "tpm_unreachable", severity: problem, find: tpmUnreachable},
+	// It holds shares of a pool of v0.2.0 or earlier, and has read no final migration that carries them. They sign nothing.
+	{name: "unmigrated", severity: problem, find: unmigrated, verdict: "NOT MIGRATED", beforeChain: true},
 	// Some validators await their epoch plans, and do not attest here. They do their other duties, but propose only once
 	// their start check has passed.
 	{name: "fenced", severity: problem, find: fenced, verdict: "FENCED"},

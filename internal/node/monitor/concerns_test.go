@@ -128,6 +128,7 @@ var snapshotFaults = []snapshotFault{
 	{"!validators_stopped brink peers_failing", 1, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2, 3} }},
 	{"brink peers_failing", 0, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2} }},
 	{"brink peers_failing needs_backup", 0, func(f *fixed) { f.Links.Unlinked = []p2p.ID{2}; f.NeedsBackup = true }},
+	{"!unmigrated", 0, func(f *fixed) { f.Unmigrated = []Unmigrated{{Pool: "tidewell", Validators: 2}} }},
 	{"!definition_lost", 0, func(f *fixed) { f.LostDefinitions = 1 }},
 	{"!few_files", 0, func(f *fixed) { f.FileLimit = 1024; f.Links = p2p.Stats{Peers: 599, Linked: 599} }},
 	{"duty_missed", 0, missTwice(engine.TaskTrace{Round: 1})},

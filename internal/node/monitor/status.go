@@ -83,6 +83,15 @@ type Status struct {
 
 	// LostDefinitions counts the pools of our shares whose definition the folder lacks.
 	LostDefinitions int `json:"lost_definitions,omitempty"`
+	// Unmigrated has the pools with shares that no final migration has carried.
+	Unmigrated []Unmigrated `json:"unmigrated_pools,omitempty"`
+}
+
+// Unmigrated is one pool's shares from its old log that sign nothing.
+type Unmigrated struct {
+	Pool       string `json:"pool"`
+	Validators int    `json:"validators"`
+	LeftOut    bool   `json:"left_out,omitempty"` // its migration is final, and lacks them
 }
 
 // Reloaded is what came of reading the configuration file again.
