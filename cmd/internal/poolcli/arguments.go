@@ -95,11 +95,10 @@ type buildersFlag struct {
 
 func (b buildersFlag) Set(text string) error {
 	err := b.urlsFlag.Set(text)
-	*b.list = duty.BuilderList(strings.Join(*b.into, " "))
-	if err != nil {
-		return err
+	if err == nil {
+		*b.list, err = duty.NewBuilderList(*b.into)
 	}
-	return b.list.CheckNew()
+	return err
 }
 
 // urlsFlag takes a list of URLs, and may be repeated.

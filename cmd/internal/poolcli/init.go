@@ -212,6 +212,9 @@ func (o *poolOptions) makePool(cmd *cobra.Command, options folder.InitOptions) (
 		return definition, err
 	}
 	cli.DescribeDefinition(cmd, definition)
+	if len(definition.Policy.Builders.Keys()) > 0 {
+		warnOfUncheckedKeys(cmd, "here: `splitkey pool policy` does that")
+	}
 	cmd.PrintErrln(aboutWithdrawalAddresses)
 	return definition, nil
 }

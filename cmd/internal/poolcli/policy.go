@@ -32,7 +32,7 @@ func policyFlags(cmd *cobra.Command, policy *manifest.Policy) {
 	// Set it from Gloas on, if you have such builders. Its gain was not measured: journal/decisions/fees.md.
 	flags.Var(buildersFlag{urlsFlag{new([]string)}, &policy.Builders}, "builder-urls",
 		"with --builder, the builders to ask for bids from Gloas on; "+
-			"write https://0xKEY@host to count a builder's payments that the chain does not enforce")
+			"write https://0xKEY@host, with a staked builder's key and no relay's, to count its payments that the chain does not enforce")
 	// Keeps cheap slots for self-built blocks. Off, since it gives up the bids below it. Set it if building your own
 	// blocks is worth that much to you. Its gain was not measured: journal/decisions/fees.md.
 	flags.Uint64Var(&policy.MinBidGwei, "min-bid-gwei", 0,
@@ -179,7 +179,7 @@ With public keys, give those validators a fee recipient or graffiti of their own
 			if err != nil {
 				return err
 			}
-			return errors.Join(p.sayPolicies(keys), p.sayOwedPolicies())
+			return errors.Join(p.sayPolicies(ctx, keys), p.sayOwedPolicies())
 		})
 	}
 	cli.Returns[policyResult](cmd)
@@ -196,17 +196,20 @@ func (p openPool) sayOwedPolicies() error {
 }
 
 // sayPolicies prints the policy in force, and each that is due, of some validators or else of the pool.
-func (p openPool) sayPolicies(keys []tbls.PublicKey) error {
+func (p openPool) sayPolicies(ctx context.Context, keys []tbls.PublicKey) error {
 	var now duty.Epoch // if the chain's genesis is not known, all policies are printed
 	if chain := p.State().Chain(); chain != nil {
 		slot, _ := chain.SlotAt(time.Now())
 		now = chain.EpochOf(slot)
 		cli.Say(p.cmd, "By this machine's clock it is epoch %d.", now)
 	}
+	var builderKeys []tbls.PublicKey
+	defer func() { p.warnOfBuilderKeys(ctx, builderKeys) }()
 	due := func(changes []mandate.PoolPolicy, isSaid bool) (all []duePolicy) {
 		for _, change := range coordinator.PoliciesFrom(changes, now) {
 			if isSaid {
 				cli.Say(p.cmd, "From epoch %d: %s", change.From, describePolicy(change.Policy))
+				builderKeys = append(builderKeys, change.Policy.Builders.Keys()...)
 			}
 			change.Policy.Builders = duty.BuilderList(input.MaskBuilders(change.Policy.Builders))
 			all = append(all, duePolicy{change.From, change.Policy})

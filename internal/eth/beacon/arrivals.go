@@ -32,12 +32,14 @@ type arrival struct {
 	imported  time.Time // an answer called the payload present
 	lacked    bool      // an answer before that called it absent
 	watched   bool      // the stream that announced the block is still open
+	handover  handover  // of our own block
 }
 
 // arrivals holds a node's latest blocks.
 type arrivals struct {
-	mu     sync.Mutex
-	blocks []arrival
+	mu      sync.Mutex
+	blocks  []arrival
+	changed chan struct{} // closed by the next note, or nil
 }
 
 // note lets change add to what is known of a block, and returns the result.
@@ -50,7 +52,24 @@ func (as *arrivals) note(block duty.Root, change func(*arrival)) arrival {
 		i = len(as.blocks) - 1
 	}
 	change(&as.blocks[i])
+	if as.changed != nil {
+		close(as.changed)
+		as.changed = nil
+	}
 	return as.blocks[i]
+}
+
+// watch returns what is known of a block, and a channel that is closed once more may be.
+func (as *arrivals) watch(block duty.Root) (known arrival, changed <-chan struct{}) {
+	as.mu.Lock()
+	defer as.mu.Unlock()
+	if i := slices.IndexFunc(as.blocks, func(a arrival) bool { return a.block == block }); i >= 0 {
+		known = as.blocks[i]
+	}
+	if as.changed == nil {
+		as.changed = make(chan struct{})
+	}
+	return known, as.changed
 }
 
 func (as *arrivals) noteHead(block duty.Root, now time.Time) {

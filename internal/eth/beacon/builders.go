@@ -67,6 +67,10 @@ func (c *Client) tellBuilder(ctx context.Context, s duty.Signed, fork string) er
 	if !isAuth || s.Builder == nil {
 		return errors.New("the builder auth is for no builder")
 	}
+	if s.Builder.Key != (tbls.PublicKey{}) {
+		c.refreshBuilderKeys(ctx, s.Duty.Slot)
+		s.Builder = new(c.withoutUnstakedKey(*s.Builder))
+	}
 	proposer := c.validators.Load().find(s.Duty.Validator)
 	entry := object{
 		"proposer_pubkey":       proposer.PublicKey,
@@ -122,7 +126,8 @@ func gweiOf(wei string) uint64 {
 func (c *Client) fetchWithBuilders(ctx context.Context, q duty.Query) (duty.Value, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	listed := aside(func() (duty.StakedBuilders, error) { return askPatiently(ctx, c, stakedBuilders) })
+	q.Builders = c.withoutUnstakedKeys(q.Builders)
+	listed := aside(func() (duty.StakedBuilders, error) { return c.listBuilders(ctx) })
 	// Nimbus lists no debts. A fallback does not stand in for it, since false debts would have us refuse every bid.
 	preferred := c.preferred()
 	debts := []<-chan []debt{

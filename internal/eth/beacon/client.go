@@ -34,6 +34,10 @@ type Client struct {
 	blockBuilt  chan struct{} // tells Follow that a node has given us a block
 	builtBefore atomic.Uint64 // the slot after the last such block
 
+	preferences      keptPreferences
+	builderKeys      atomic.Pointer[[]tbls.PublicKey] // of the active builders, as a node last listed them
+	buildersListedIn atomic.Uint64                    // the slot of the last refreshBuilderKeys
+
 	refused sync.Map // for each kind, the last duty for which Refused holds
 
 	heldIzarKey atomic.Pointer[func(tbls.PublicKey) *xmss.PublicKey] // from UseHeldIzarKeys
@@ -116,7 +120,7 @@ func (c *Client) submitConfirmed(ctx context.Context, send func(context.Context,
 	}
 	select {
 	case err = <-verdict:
-	case <-time.After(c.patience()):
+	case <-time.After(c.patience(ctx)):
 	case <-ctx.Done():
 	}
 	if err == nil || preferred.snapshot().problem != nil {

@@ -43,7 +43,7 @@ const (
 )
 
 // The topics that announce a head. The second also has the status of the head's payload, and is sent again when the
-// payload comes. Nodes that are older than Gloas refuse it.
+// payload comes. Nodes that are older than Gloas refuse it, and Nimbus takes it but sends it only from Gloas on.
 const (
 	headTopic   = "head"
 	headV2Topic = "head_v2"
@@ -185,6 +185,9 @@ func (f *follower) watchQuiet(ctx context.Context, n *node, heard <-chan duty.Sl
 
 // hear passes a head on, unless the node has not verified that block, is not in sync, or has lost our trust since the stream opened.
 func (f *follower) hear(ctx context.Context, n *node, h head) {
+	if f.noteVerified(n, h) {
+		return // the node announces the block again once its payload is valid
+	}
 	bounded, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	err := f.client.admit(bounded, n)
@@ -210,7 +213,11 @@ func (f *follower) hear(ctx context.Context, n *node, h head) {
 func (n *node) streamEvents(ctx context.Context, opened func(), report func(head), enveloped func(duty.Root)) error {
 	choices := []string{headTopic}
 	if slices.ContainsFunc(n.snapshot().forks, func(f duty.Fork) bool { return f.Rules().SeparatePayload }) {
-		choices = []string{headV2Topic + "&topics=" + envelopeTopic, headV2Topic, headTopic}
+		const and = "&topics="
+		choices = []string{
+			headV2Topic + and + envelopeTopic + and + headTopic, headV2Topic + and + envelopeTopic,
+			headV2Topic + and + headTopic, headV2Topic, headTopic,
+		}
 	}
 	var r request
 	var stream *timedResponse
@@ -236,12 +243,13 @@ func eventsRequest(topic string) request {
 	}
 }
 
-// readEvents parses server-sent events.
+// readEvents parses server-sent events. It reports the older kind of head only until the stream shows that it has the newer.
 func readEvents(stream io.Reader, report func(head), enveloped func(duty.Root)) error {
 	lines := bufio.NewScanner(stream)
 	lines.Buffer(nil, maxEvent)
 	var topic string
 	var data []byte
+	var hasV2 bool
 	for lines.Scan() {
 		field, value, _ := bytes.Cut(lines.Bytes(), []byte(":"))
 		switch {
@@ -252,7 +260,8 @@ func readEvents(stream io.Reader, report func(head), enveloped func(duty.Root)) 
 				return bufio.ErrTooLong
 			}
 		case len(lines.Bytes()) == 0:
-			if topic == headTopic || topic == headV2Topic {
+			hasV2 = hasV2 || topic == headV2Topic
+			if topic == headV2Topic || topic == headTopic && !hasV2 {
 				h, err := parseHeadEvent(topic, data)
 				if err != nil {
 					return fmt.Errorf("head event: %w", err)

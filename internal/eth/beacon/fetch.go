@@ -77,7 +77,7 @@ func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		if err != nil {
 			return nil, err
 		}
-		value, err := parse.run(queryAnswer{q, chain.ForkAt(epoch).Name, body, header})
+		value, err := parse.run(queryAnswer{q, chain.ForkAt(epoch).Name, body, header, n.awaitingPayload().root})
 		if vote, onPayload := value.(duty.PayloadAttestation); onPayload && err == nil {
 			value, err = c.timePayload(n, vote)
 		}
@@ -94,6 +94,8 @@ type queryAnswer struct {
 	fork   string
 	body   []byte
 	header http.Header
+
+	verified duty.Root // a head that the node may call optimistic, or zero: see awaitingPayload
 }
 
 func (answer queryAnswer) checkBlocksFork() error {
@@ -171,8 +173,10 @@ func parseAttestation(answer queryAnswer) (duty.Value, error) {
 }
 
 func parseHead(answer queryAnswer) (duty.Value, error) {
-	block, err := parseData[struct{ Root duty.Root }](answer.body)
-	if err == nil && block.Root == (duty.Root{}) {
+	block, isOptimistic, err := unwrap[struct{ Root duty.Root }](answer.body)
+	if isOptimistic && block.Root != answer.verified {
+		err = errOptimistic
+	} else if err == nil && block.Root == (duty.Root{}) {
 		err = errNoData
 	}
 	return duty.SyncMessage{Slot: answer.Slot, Head: block.Root}, err

@@ -39,6 +39,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 		pause:        chain.Span(duty.RetryPause),
 		inbox:        make(chan func()),
 		prepareAgain: make(chan struct{}, 1),
+		nodeIsBack:   make(chan struct{}, 1),
 		lists:        NewLists(chain, l),
 		began:        time.Now(),
 		doubts:       doubts{raised: make(chan struct{}, 1)},
@@ -52,6 +53,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 	f.workers.Go(func() { f.repeat(ctx, epoch, nil, f.reexaminer()) })
 	f.workers.Go(func() { f.repeat(ctx, epoch, f.prepareAgain, f.prepare) })
 	f.workers.Go(func() { f.repeat(ctx, 1, nil, f.retryPreparation) })
+	f.workers.Go(func() { f.repeat(ctx, 1, f.nodeIsBack, f.preferenceRepeater(ctx)) })
 	f.workers.Go(func() { f.followPolicies(ctx) })
 	f.workers.Go(func() { f.repeat(ctx, reviewSlots, nil, (&reviewer{follower: f}).review) })
 	f.workers.Go(func() { f.repeat(ctx, epoch, f.doubts.raised, f.checkIndices) })
@@ -78,6 +80,7 @@ func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.
 		case <-c.backInSync: // while it was syncing, it may have refused the subscriptions and the fee recipients
 			f.lists.Forget()
 			wait.Signal(f.prepareAgain)
+			wait.Signal(f.nodeIsBack)
 		case <-alarm.C:
 		}
 		if len(f.streams) > 1 {
@@ -99,6 +102,7 @@ type follower struct {
 	workers      sync.WaitGroup
 	inbox        chan func()
 	prepareAgain chan struct{} // has the fee recipients sent again
+	nodeIsBack   chan struct{} // has the proposer preferences sent again
 	lists        *Lists
 	doubts       doubts
 	roster       roster
@@ -148,6 +152,8 @@ func (f *follower) trouble(ctx context.Context, err error) {
 func (f *follower) onConnect(ctx context.Context, n *node) {
 	f.lists.Forget()
 	wait.Signal(f.prepareAgain)
+	n.owePreferences()
+	wait.Signal(f.nodeIsBack)
 	f.workers.Go(func() { n.identify(ctx) })
 	f.workers.Go(func() {
 		bounded, cancel := context.WithTimeout(ctx, f.timeout)

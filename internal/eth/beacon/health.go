@@ -59,6 +59,9 @@ type health struct {
 
 	noLiveness bool // its last clear answer to a liveness request was a refusal
 
+	verified        verifiedBlock // see awaitingPayload
+	preferenceTries int           // see owePreferences
+
 	events Events
 	polled bool // its stream has missed a block, so we ask the node for its head until the stream is prompt again
 }
@@ -80,6 +83,7 @@ func (n *node) mayBeInSync() bool { return !n.snapshot().outOfSync }
 // distrust forgets what a node has proved.
 func (n *node) distrust(why error) {
 	n.update(func(h *health) { h.problem, h.inSyncBefore, h.admitted, h.losses = why, 0, false, h.losses+1 })
+	n.owePreferences()
 }
 
 // markOvertaken has a node asked last, until it next shows that it is in sync.
@@ -115,11 +119,13 @@ func (n *node) checkSync(ctx context.Context) error {
 	}
 	reading := s.Reading(asked, answered)
 	slot := reading.Reached
-	switch {
+	switch verified := n.awaitingPayload(); {
 	case s.Head > maxSlot || slot > maxSlot:
 		return n.failed(r, errors.New("the slot is out of range"))
 	case s.Syncing:
 		err = n.failed(r, fmt.Errorf("%w, at slot %d of %d", errSyncing, s.Head, slot))
+	case s.Optimistic && verified != verifiedBlock{} && verified.slot == s.Head:
+		slot = s.Head // its word is good for no later slot
 	case s.Optimistic:
 		err = n.failed(r, errOptimistic)
 	}
@@ -127,6 +133,9 @@ func (n *node) checkSync(ctx context.Context) error {
 		if err == nil && (h.outOfSync || h.unprepared && h.repeats < mostRepeats) {
 			h.repeats++
 			wait.Signal(n.backInSync)
+		}
+		if err != nil {
+			h.preferenceTries = mostRepeats
 		}
 		h.unprepared = h.unprepared && err != nil
 		h.note(slot, s.Head, err)

@@ -201,32 +201,41 @@ func callForData[T any](ctx context.Context, n *node, r request) (data T, err er
 	if err := sparsejson.Check(body, sparsejson.Objects); err != nil {
 		return data, n.failed(r, err)
 	}
-	if data, err = parseData[T](body); err != nil {
+	parsed, isOptimistic, err := unwrap[T](body)
+	if isOptimistic && n.awaitingPayload() == (verifiedBlock{}) {
+		err = errOptimistic
+	}
+	if err != nil {
 		return data, n.failed(r, err)
 	}
-	return data, nil
+	return parsed, nil
 }
 
 // parseData unwraps the API's usual envelope, and refuses what an optimistic node put in it.
-func parseData[T any](body []byte) (data T, err error) {
+func parseData[T any](body []byte) (none T, _ error) {
+	data, isOptimistic, err := unwrap[T](body)
+	if isOptimistic {
+		return none, errOptimistic
+	}
+	return data, err
+}
+
+func unwrap[T any](body []byte) (data T, isOptimistic bool, _ error) {
 	var envelope struct {
 		Data       *T
 		Optimistic bool `json:"execution_optimistic"`
 	}
 	// A block may hold a long list of validator indices.
 	if err := sparsejson.Check(body, sparsejson.Strings); err != nil {
-		return data, err
+		return data, false, err
 	}
 	if err := json.Unmarshal(body, &envelope); err != nil {
-		return data, err
-	}
-	if envelope.Optimistic {
-		return data, errOptimistic
+		return data, false, err
 	}
 	if envelope.Data == nil {
-		return data, errNoData
+		return data, envelope.Optimistic, errNoData
 	}
-	return *envelope.Data, nil
+	return *envelope.Data, envelope.Optimistic, nil
 }
 
 // IsRefusal reports whether each node that has failed a request has itself refused it. After a lost answer, or the error

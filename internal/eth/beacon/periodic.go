@@ -24,7 +24,7 @@ const reviewSlots = 32
 var unusual = []ValidatorStatus{"pending", "active_exiting", "active_slashed", "exited", "withdrawal"}
 
 // prepare tells every node the validators' fee recipients. A node forgets them after two epochs, and when it restarts.
-// From Gloas on, a node needs them only if it lacks a slot's proposer preferences, and it may have dropped the request.
+// From Gloas on, a node needs them only if it lacks a slot's proposer preferences. It may drop or ignore the request.
 func (f *follower) prepare(ctx context.Context) error {
 	for _, n := range f.client.nodes() {
 		n.update(func(h *health) { h.lacksRecipients = false })

@@ -97,7 +97,7 @@ func askForVote(ctx context.Context, c *Client, q question[duty.Value]) (duty.Va
 	if err != nil || first == nil {
 		return value, err
 	}
-	bounded, cancel := context.WithTimeout(ctx, c.chain.Load().Span(duty.SlowAnswer))
+	bounded, cancel := context.WithTimeout(ctx, c.patience(ctx))
 	defer cancel()
 	firstValue, err := q(bounded, first)
 	if err != nil {
@@ -128,7 +128,7 @@ func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
 // askPatiently is ask for a question that takes a healthy node a while, such as the request for a block.
 // Later nodes are asked as soon as ask would, but their answers are kept back while an earlier node may still answer.
 func askPatiently[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
-	return askWithPatience(ctx, c, c.patience(), q)
+	return askWithPatience(ctx, c, c.patience(ctx), q)
 }
 
 // askOfState is askPatiently for a request that reads the chain's state.
@@ -159,11 +159,17 @@ func (c *Client) seemsStuck(n *node) bool {
 }
 
 // patience returns how long a healthy node may take over a slow answer, or zero until the chain is known.
-func (c *Client) patience() time.Duration {
-	if chain := c.chain.Load(); chain != nil {
-		return chain.Span(duty.SlowAnswer)
+// It leaves half of the time until ctx's deadline, since the answer that we then take must still be agreed on and signed.
+func (c *Client) patience(ctx context.Context) time.Duration {
+	chain := c.chain.Load()
+	if chain == nil {
+		return 0
 	}
-	return 0
+	patience := chain.Span(duty.SlowAnswer)
+	if deadline, bounded := ctx.Deadline(); bounded {
+		patience = min(patience, max(time.Until(deadline)/2, 0))
+	}
+	return patience
 }
 
 func askWithPatience[T any](ctx context.Context, c *Client, patience time.Duration, q question[T]) (T, error) {

@@ -32,20 +32,34 @@ func saysItHas(err error) bool {
 
 // holds reports whether a node has imported a block or an envelope, whatever it has answered to that.
 func (c *Client) holds(ctx context.Context, n *node, s duty.Signed) bool {
-	// A cancellation, unlike a deadline, does not count against the node's health.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer time.AfterFunc(c.hedgeDelay(), cancel).Stop()
-	if envelope, reveals := s.Value.(*duty.Envelope); reveals {
-		// A block's bid fixes its payload, so the node can have no other envelope. We read none of this one.
-		path := fmt.Sprint("/eth/v1/beacon/execution_payload_envelopes/", envelope.Block())
-		answer, err := n.open(ctx, request{path: path, accept: contentSSZ})
-		if err == nil {
-			answer.close()
-		}
-		return err == nil && answer.StatusCode == http.StatusOK
+	envelope, reveals := s.Value.(*duty.Envelope)
+	if !reveals {
+		return c.holdsBlock(ctx, n, s.Value.Message().Root())
 	}
-	root := s.Value.Message().Root()
+	ctx, end := c.briefly(ctx)
+	defer end()
+	// A block's bid fixes its payload, so the node can have no other envelope. We read none of this one.
+	path := fmt.Sprint("/eth/v1/beacon/execution_payload_envelopes/", envelope.Block())
+	answer, err := n.open(ctx, request{path: path, accept: contentSSZ})
+	if err == nil {
+		answer.close()
+	}
+	return err == nil && answer.StatusCode == http.StatusOK
+}
+
+// briefly ends a request after a moment. A cancellation, unlike a deadline, does not count against the node's health.
+func (c *Client) briefly(ctx context.Context) (_ context.Context, end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(c.hedgeDelay(), cancel)
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+func (c *Client) holdsBlock(ctx context.Context, n *node, root duty.Root) bool {
+	ctx, end := c.briefly(ctx)
+	defer end()
 	header, err := callForData[struct{ Root duty.Root }](ctx, n, request{path: fmt.Sprint("/eth/v1/beacon/headers/", root)})
 	return err == nil && header.Root == root
 }

@@ -22,6 +22,7 @@ const (
 // A URL may have the builder's public key before its host, as in https://0xKEY@builder.example.org.
 // The pool then trusts that builder to make the payments that the chain does not enforce.
 // A URL may end in #auth= and the data that the builder expects in an auth, as text or as 0x and hex digits.
+// Other clients write that as #0x and hex digits, which is read alike.
 type BuilderList string
 
 // ListedBuilder is one builder of a BuilderList.
@@ -75,6 +76,28 @@ func (l BuilderList) Check() error {
 	return nil
 }
 
+// NewBuilderList reads the URLs that a person has just typed. It writes all auth data after #auth=, since v0.3.1 reads
+// no other form.
+func NewBuilderList(urls []string) (BuilderList, error) {
+	spelt := make([]string, len(urls))
+	for i, text := range urls {
+		if address, data, hasData := cutAuth(text); hasData {
+			text = address + authMark + data
+		}
+		spelt[i] = text
+	}
+	list := BuilderList(strings.Join(spelt, " "))
+	return list, list.CheckNew()
+}
+
+// cutAuth splits a URL from its auth data. Any other fragment stays with the URL.
+func cutAuth(text string) (address, data string, hasData bool) {
+	if address, fragment, _ := strings.Cut(text, "#"); strings.HasPrefix(fragment, "0x") && !strings.Contains(text, authMark) {
+		return address, fragment, true
+	}
+	return strings.Cut(text, authMark)
+}
+
 // CheckNew is Check for a list that a person has just typed. It also refuses a builder that would take no auth of ours.
 // A signed policy may name one, and then only that builder's bids are lost.
 func (l BuilderList) CheckNew() error {
@@ -82,9 +105,14 @@ func (l BuilderList) CheckNew() error {
 		return err
 	}
 	for _, text := range strings.Fields(string(l)) {
-		address, data, hasData := strings.Cut(text, authMark)
+		address, data, hasData := cutAuth(text)
 		_, err := authDataOf(data)
 		switch {
+		case strings.Contains(address, "#"):
+			return fmt.Errorf("a builder is never sent what follows # in its URL; if that is its auth data, write %sTEXT or %s0xHEX",
+				authMark, authMark)
+		case strings.HasPrefix(data, "0X"):
+			return fmt.Errorf("after %s, write hex digits with 0x before them, in lower case", authMark)
 		case hasData && (err != nil || data == "" || data == "0x"):
 			return fmt.Errorf("after %s give text, or 0x and an even number of hex digits, not %.60q", authMark, data)
 		case BuilderAuthFor(address, 0).Data == "":
@@ -104,7 +132,7 @@ func authDataOf(text string) (string, error) {
 }
 
 func parseListedBuilder(text string) (ListedBuilder, error) {
-	address, data, _ := strings.Cut(text, authMark)
+	address, data, _ := cutAuth(text)
 	builder := ListedBuilder{URL: address}
 	builder.AuthData, _ = authDataOf(data) // see CheckNew
 	parsed, err := url.Parse(address)

@@ -26,9 +26,15 @@ type dialect struct {
 	votesAsGloas        bool // it names Gloas as the version of payload attestation data, under every fork
 	listsNoDebts        bool // it has no routes for what builders owe
 	saysPending         bool // of some heads, as the status of their payload
+	headV2FromGloas     bool // it takes the topic head_v2 at any time, and sends that event only from Gloas on
+	executesLate        bool // it takes a payload in first, and is optimistic while it executes that
+	forgetsPreferences  bool // when it restarts: see restarts.go
 
 	blockAgain, envelopeAgain *apiError // its answer to one that it has already; nil for a plain success
 	passesOnEarlyEnvelopes    bool      // if it lacks the block, it answers 202 and drops the blobs
+	// It imports a block that it is sent no sooner than one from gossip, and answers only then. An envelope that comes
+	// meanwhile is kept without its blobs, and each later copy gets envelopeAgain.
+	keepsEarlyEnvelopes bool
 
 	retired retirement
 }
@@ -55,7 +61,8 @@ var dialects = map[string]dialect{
 		blockAgain: &apiError{Code: http.StatusAccepted, Message: "duplicate block"},
 	},
 	scenario.DialectTeku: {
-		version: "teku/v26.12.1", zeroDistance: true, saysPending: true, retired: stillServed,
+		version: "teku/v26.12.1", zeroDistance: true, saysPending: true, keepsEarlyEnvelopes: true, forgetsPreferences: true,
+		retired: ignored,
 		envelopeAgain: &apiError{
 			Code:    http.StatusBadRequest,
 			Message: "Failed broadcast validation: Already received execution payload envelope",
@@ -63,15 +70,15 @@ var dialects = map[string]dialect{
 	},
 	scenario.DialectNimbus: {
 		version: "Nimbus/v26.12.1", zeroDistance: true, passesOnEarlyEnvelopes: true, listsUpToGloas: true,
-		listsNoDebts: true, untimedPayloads: true, gossipOnly: true, retired: stillServed,
+		listsNoDebts: true, untimedPayloads: true, gossipOnly: true, headV2FromGloas: true, retired: stillServed,
 		envelopeAgain: &apiError{Code: http.StatusBadRequest, Message: "the envelope failed validation"},
 	},
 	scenario.DialectPrysm: {
 		version: "Prysm/v7.5.0", deniesExecution: true, keepsVotes: true, holdsPayloadVotes: true, votesAsGloas: true,
-		retired: ignored,
+		forgetsPreferences: true, retired: ignored,
 	},
 	scenario.DialectGrandine: {
-		version: "Grandine/3.0.0", zeroDistance: true, retired: stillServed,
+		version: "Grandine/3.0.0", zeroDistance: true, executesLate: true, retired: stillServed,
 		blockAgain:    &apiError{Code: http.StatusAccepted},
 		envelopeAgain: &apiError{Code: http.StatusAccepted},
 	},

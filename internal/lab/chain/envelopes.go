@@ -26,6 +26,7 @@ type publishedBlock struct {
 	bid    *gloas.ExecutionPayloadBid
 	came   time.Duration
 	sentTo map[uint32]bool // these nodes need not wait for gossip
+	early  map[uint32]bool // these nodes were sent its envelope before they had it
 }
 
 func (s *server) submitGloasBlock(c *call) error {
@@ -53,17 +54,23 @@ func (s *server) submitGloasBlock(c *call) error {
 		StateRoot:     b.StateRoot,
 	}
 	block := proposalOf(outline, signed.bodyRoot, signed.signature, details)
+	var published *publishedBlock // before the block lands, since a node that announces it must take its envelope
+	if details.Flaw == "" && s.checkVersion(c, duty.Slot(b.Slot)) == nil && s.validlySigned(block) {
+		published = s.proposals.publish(c.view, block.message.(duty.Header), bid)
+	}
 	if err := s.take(c, block); err != nil {
 		return err
 	}
 	if details.Flaw != "" {
 		return badRequest(fmt.Errorf("invalid block: %s", details.Flaw))
 	}
-	if !s.validlySigned(block) {
+	if published == nil {
 		return badRequest(errors.New("invalid block: the signature is not its proposer's"))
 	}
-	s.proposals.publish(c.view, block.message.(duty.Header), bid)
-	return nil
+	if c.view.dialect().keepsEarlyEnvelopes {
+		_, err = s.whenUp(c.request.Context(), c.view.operator, published.readyAt(c.view))
+	}
+	return err
 }
 
 func (s *server) describeBid(bid *gloas.ExecutionPayloadBid) *record.Bid {
@@ -80,14 +87,31 @@ func (s *server) describeBid(bid *gloas.ExecutionPayloadBid) *record.Bid {
 	return described
 }
 
-func (p *proposals) publish(view View, header duty.Header, bid *gloas.ExecutionPayloadBid) {
+func (p *proposals) publish(view View, header duty.Header, bid *gloas.ExecutionPayloadBid) *publishedBlock {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	root := header.Root()
 	if p.published[root] == nil {
-		p.published[root] = &publishedBlock{header, bid, view.at, map[uint32]bool{}}
+		p.published[root] = &publishedBlock{header, bid, view.at, map[uint32]bool{}, map[uint32]bool{}}
 	}
-	p.published[root].sentTo[view.operator] = true
+	p.published[root].sentTo[view.operator] = !view.dialect().keepsEarlyEnvelopes
+	return p.published[root]
+}
+
+// readyAt returns when a node has the block by gossip.
+func (b *publishedBlock) readyAt(view View) time.Duration {
+	return view.world.readyAt(view.operator, block{slot: b.header.Slot, came: b.came.Truncate(time.Millisecond)}) // as in World.land
+}
+
+// hadEarlyEnvelope reports whether a node was sent a block's envelope too soon before, and notes if it is now.
+func (p *proposals) hadEarlyEnvelope(view View, root duty.Root, isEarly bool) (had bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if b := p.published[root]; b != nil {
+		had = b.early[view.operator]
+		b.early[view.operator] = had || isEarly
+	}
+	return had
 }
 
 // blockAt returns a block of ours if a node has it, from its own operator or by gossip. Otherwise it returns nil.
@@ -98,7 +122,7 @@ func (p *proposals) blockAt(view View, root duty.Root) *publishedBlock {
 	if b == nil || b.sentTo[view.operator] {
 		return b
 	}
-	if view.world.readyAt(view.operator, block{slot: b.header.Slot, came: b.came}) > view.at {
+	if b.readyAt(view) > view.at {
 		return nil
 	}
 	return b
@@ -129,6 +153,9 @@ func (s *server) submitEnvelope(c *call) error {
 		Blobs:        len(contents.Blobs),
 	}
 	line.Flaw = s.envelopeFlaw(s.proposals.blockAt(c.view, line.Block), contents, line)
+	if speaks := c.view.dialect(); speaks.keepsEarlyEnvelopes && s.proposals.hadEarlyEnvelope(c.view, line.Block, line.Flaw == lacksBlock) {
+		return speaks.envelopeAgain
+	}
 	if err := s.recorder.receive(func(q *inbox) { q.envelopes = append(q.envelopes, line) }); err != nil {
 		return err
 	}

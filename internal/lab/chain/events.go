@@ -50,6 +50,9 @@ func (s *server) events(c *call) error {
 			landed = s.world.nextLanding()
 		}
 		view = s.world.View(view.operator, s.now())
+		if view.isRestarting() {
+			return nil
+		}
 		if view.Down() {
 			continue
 		}
@@ -71,6 +74,8 @@ func (s *server) latestEvent(view View, topic string) string {
 	switch {
 	case topic == "head":
 		event = head
+	case topic == "head_v2" && view.dialect().headV2FromGloas && !s.world.underGloas(head.Slot):
+		return ""
 	case topic == "head_v2":
 		event = s.headV2(head, hasPayload, view.dialect())
 	case !hasPayload, topic == "execution_payload_gossip" && view.dialect().gossipOnly && !view.payloadCameByGossip():

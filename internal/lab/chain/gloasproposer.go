@@ -28,9 +28,10 @@ import (
 type proposals struct {
 	mu          sync.Mutex
 	preferences map[preferenceKey]ethspec.Extra // gossip takes them to every node and builder
-	asked       map[nodeSlot]time.Duration      // when each node was first asked for a slot's block
-	payloadGwei map[phase0.Hash32]uint64        // what each payload that a node built pays
-	published   map[duty.Root]*publishedBlock   // the valid blocks
+	hearings    map[preferenceKey][]hearing
+	asked       map[nodeSlot]time.Duration    // when each node was first asked for a slot's block
+	payloadGwei map[phase0.Hash32]uint64      // what each payload that a node built pays
+	published   map[duty.Root]*publishedBlock // the valid blocks
 
 	// Each node's latest self-built block. It is kept until a node builds for a later slot.
 	built map[nodeSlot]*apigloas.BlockContents
@@ -44,6 +45,7 @@ type preferenceKey struct {
 func newProposals() *proposals {
 	return &proposals{
 		preferences: map[preferenceKey]ethspec.Extra{},
+		hearings:    map[preferenceKey][]hearing{},
 		asked:       map[nodeSlot]time.Duration{},
 		payloadGwei: map[phase0.Hash32]uint64{},
 		published:   map[duty.Root]*publishedBlock{},
@@ -81,6 +83,7 @@ func (s *server) hearPreferences(view View, e ethspec.Extra) string {
 		return "other preferences for that slot came first"
 	}
 	s.proposals.preferences[key] = e
+	s.proposals.hearings[key] = append(s.proposals.hearings[key], hearing{view.operator, view.at})
 	return ""
 }
 
@@ -91,8 +94,11 @@ func (p *proposals) noteRequest(view View, s duty.Slot) (preferences ethspec.Ext
 	if _, asked := p.asked[nodeSlot{view.operator, s}]; !asked {
 		p.asked[nodeSlot{view.operator, s}] = view.at
 	}
-	preferences, heard = p.preferences[view.preferenceKey(s)]
-	return preferences, heard
+	key := view.preferenceKey(s)
+	if !view.recalls(s, p.hearings[key]) {
+		return preferences, false
+	}
+	return p.preferences[key], true
 }
 
 func (p *proposals) keepBuilt(operator uint32, contents *apigloas.BlockContents, gwei uint64) {

@@ -57,6 +57,17 @@ func (v View) hasPayload(b block) bool { return v.world.payloadSeenAt(v.operator
 // HeadHasPayload reports whether the node has the payload of its head. Before Gloas it never has.
 func (v View) HeadHasPayload() bool { return v.hasPayload(v.head()) }
 
+// executedAt returns when a node that executes payloads late is done with its head's: after a twelfth of a slot.
+// It has executed one that came with the block before it shows either.
+func (v View) executedAt() time.Duration {
+	w, b := v.world, v.head()
+	seen := w.payloadSeenAt(v.operator, b)
+	if seen == never || !w.underGloas(b.slot) || !w.measured(b.slot) || seen <= w.readyAt(v.operator, b) {
+		return seen
+	}
+	return seen + milliseconds(w.plan.SlotMS)/12
+}
+
 // payloadCameByGossip reports whether the head's envelope reached the node from its peers, and after the block.
 func (v View) payloadCameByGossip() bool {
 	w, b := v.world, v.head()

@@ -55,7 +55,7 @@ func (s *server) prepareProposers(c *call) error {
 func (s *server) feeRecipient(view View, v duty.ValidatorIndex) duty.Address {
 	s.prepared.mu.Lock()
 	defer s.prepared.mu.Unlock()
-	if p, told := s.prepared.latest[nodeValidator{view.operator, v}]; told && view.epoch() <= p.epoch+preparedEpochs {
+	if p, told := s.prepared.latest[nodeValidator{view.operator, v}]; told && view.epoch() <= p.epoch+preparedEpochs && view.restartedAt() == 0 {
 		return p.feeRecipient
 	}
 	return s.defaultRecipient(v)

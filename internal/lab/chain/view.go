@@ -50,7 +50,9 @@ func (w *World) View(operator uint32, at time.Duration) View {
 // Down reports whether the node hangs: it then answers nothing and sends no event.
 func (v View) Down() bool { return v.under(scenario.BeaconDown) }
 
-func (v View) optimistic() bool { return v.under(scenario.Optimistic) }
+func (v View) optimistic() bool {
+	return v.under(scenario.Optimistic) || v.dialect().executesLate && v.HeadHasPayload() && v.at < v.executedAt()
+}
 
 // Head returns the node's head, and the roots that its duties depend on.
 func (v View) Head() HeadEvent {
@@ -93,6 +95,9 @@ func (v View) NextChange() time.Duration {
 		consider(v.world.readyAt(v.operator, v.world.blockOf(s)))
 	}
 	consider(v.world.payloadSeenAt(v.operator, v.head()))
+	if v.dialect().executesLate {
+		consider(v.executedAt())
+	}
 	for _, f := range v.world.faults[v.operator] {
 		consider(f.from)
 		consider(f.to)

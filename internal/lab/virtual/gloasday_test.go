@@ -2,8 +2,15 @@ package virtual_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/audit"
@@ -56,4 +63,163 @@ preparation: true, builder_share: ` + builders + "}",
 			}
 		})
 	}
+}
+
+func gloasDay(keys string) string {
+	return "{slots_per_epoch: 8, validators: 8, ethereum_times: true, own_blocks: true, block_kb: 4, " + keys + "}"
+}
+
+// A node imports a block up to 1.5 s after it comes.
+func TestNoEnvelopeOvertakesItsBlock(t *testing.T) {
+	t.Parallel()
+	var dir string
+	scenario := gloasDay(`slots: 12, gloas_epoch: 0, proposal_share: 1, blobs: 2, import_spread_ms: 1500, dialects: [teku],
+network: {rtt_ms: [[10, 40], [40, 10]], jitter_ms: 20}`)
+	report := virtual.Run(t, virtual.Options{Scenario: scenario, Nodes: 2}, func(n *virtual.Network) {
+		dir = n.Dir
+		n.RunTo(0)
+		before := n.Operator(1).Status().Total.Missed // as it started
+		if n.RunTo(12); n.Operator(1).Status().Total.Missed > before {
+			n.T.Error(n.Operator(1).Log())
+		}
+	}).Report
+	early := slices.DeleteFunc(must(record.Envelopes.Load(dir)), func(e record.Envelope) bool { return e.Flaw == "" })
+	if len(early) > 0 || report.Gloas.Envelopes.Landed != 12 {
+		t.Errorf("%d envelopes came too soon, and %d of 12 payloads landed", len(early), report.Gloas.Envelopes.Landed)
+	}
+}
+
+func TestAnEnvelopeThatANodeHasButNeverImportsIsAMiss(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{
+		Scenario: gloasDay("slots: 2, gloas_epoch: 0, proposal_share: 1, blobs: 1"),
+		Allow:    append([]audit.Rule{audit.UnrevealedPayload, audit.LostFees}, mayMissDuties...),
+		Before: func(n *virtual.Network) {
+			for _, o := range n.Operators() {
+				o.Nodes[0].Use(answerWith("/beacon/execution_payload_envelopes", http.StatusBadRequest, "Already received execution payload envelope"))
+			}
+		},
+	}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(2)
+		if total := n.Operator(1).Status().Total; total.Missed != 2 {
+			n.T.Errorf("%+v", total)
+		}
+	})
+}
+
+// The payloads come so that their execution spans the moment at which the votes are asked for.
+func TestANodeThatExecutesTheSlotsPayloadStopsNothing(t *testing.T) {
+	t.Parallel()
+	scenario := gloasDay(`slots: 10, gloas_epoch: 0, proposal_share: 0, sync_committee: 2, payload_committee: 1, block_ms: [1500, 2900],
+payload_ms: [1, 400], network: {rtt_ms: [[10, 90], [90, 10]]}, dialects: [grandine]`)
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		n.RunTo(1)
+		early := len(n.Operator(1).Log())
+		for slot := 1.0; slot < 9; slot += 0.05 {
+			n.RunTo(slot)
+			if status := n.Operator(1).Status(); !status.Ready {
+				n.T.Fatalf("in slot %.2f: %q", slot, status.ConcernLines())
+			}
+		}
+		if log := n.Operator(1).Log()[early:]; strings.Contains(log, "trouble with") {
+			n.T.Error(log)
+		}
+		n.ExpectAllLanded(0, 10)
+	})
+}
+
+func TestANodeWithNoHeadV2BeforeGloasIsNotPolled(t *testing.T) {
+	t.Parallel()
+	scenario := gloasDay(`slots: 12, gloas_epoch: 1, block_ms: [500, 1000], proposal_share: 0.25, payload_committee: 2, builder_share: 1,
+withheld_share: 1, dialects: [nimbus]`)
+	report := virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		n.RunTo(6.6)
+		if concern, has := concernOf(n.Operator(1), "late_events"); has {
+			n.T.Errorf("%+v", concern)
+		}
+	}).Report
+	if votes := report.Gloas.PayloadAttestations; votes.Eligible == 0 || votes.LandedEligible < votes.Eligible {
+		t.Errorf("%+v", votes)
+	}
+}
+
+// All nodes are down from the middle of one slot to the middle of the next, which costs the block in between.
+func TestARestartedNodeGetsThePreferencesAgain(t *testing.T) {
+	t.Parallel()
+	for _, client := range []string{"prysm", "teku"} {
+		t.Run(client, func(t *testing.T) {
+			t.Parallel()
+			scenario := `{slots: 24, validators: 8, ethereum_times: true, own_blocks: true, block_kb: 4, gloas_epoch: 0, proposal_share: 1,
+preparation: true, dialects: [` + client + `], events: [{at: 11.6, for: 0.5, who: {ids: [1, 2, 3, 4]}, do: beacon_down}]}`
+			options := virtual.Options{Scenario: scenario, Allow: append([]audit.Rule{audit.LostFees}, mayMissDuties...)}
+			if r := virtual.Run(t, options, nil).Report; r.LandedProposals < r.Proposals-2 { // the first slot has no preferences
+				t.Errorf("%d of %d blocks landed", r.LandedProposals, r.Proposals)
+			}
+		})
+	}
+}
+
+// setPolicyAtOnce returns the first measured slot of the new policy.
+func setPolicyAtOnce(n *virtual.Network, change func(*manifest.Policy)) (first float64) {
+	n.RunTo(1)
+	n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+		from, err := p.SetPolicy(ctx, 0, change)
+		first = float64(n.Chain.FirstSlot(from) - n.Slot(0))
+		return nil, err
+	})
+	return first
+}
+
+func TestASparesBlockIsTakenWhileThereIsTime(t *testing.T) {
+	t.Parallel()
+	for _, fork := range []string{"", "gloas_epoch: 0,"} {
+		for _, delay := range []time.Duration{time.Second, 1500 * time.Millisecond} {
+			t.Run(fmt.Sprint(fork, delay), func(t *testing.T) {
+				t.Parallel()
+				scenario := "{" + fork + `slots: 32, slots_per_epoch: 4, validators: 4, ethereum_times: true, own_blocks: true, block_kb: 4,
+proposal_share: 1, build_ms: 200, network: {rtt_ms: [[10, 60], [60, 10]]}}`
+				options := virtual.Options{Scenario: scenario, Nodes: 2, Allow: mayMissDuties}
+				report := virtual.Run(t, options, func(n *virtual.Network) {
+					n.RunTo(max(n.Now(), setPolicyAtOnce(n, func(policy *manifest.Policy) { policy.BlockDelay = delay })))
+					for _, o := range n.Operators() {
+						o.Nodes[0].Use(virtual.On("/validator/blocks/", func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+							bodyOf(r)
+							<-r.Context().Done()
+						}))
+					}
+				}).Report
+				if report.LandedProposals < report.Proposals {
+					t.Errorf("%d of %d blocks landed", report.LandedProposals, report.Proposals)
+				}
+			})
+		}
+	}
+}
+
+func TestAKeyThatNoBuilderHasBarsNoBid(t *testing.T) {
+	t.Parallel()
+	relay := must(tbls.GenerateKey(strings.NewReader(strings.Repeat("relay", 99)))).PublicKey()
+	options := virtual.Options{
+		Scenario: "{slots: 32, gloas_epoch: 0, " + everySlotHasABid + "}",
+		Allow:    append([]audit.Rule{audit.LostFees}, mayMissDuties...), // the audit expects the scenario's builders
+	}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		const url = "https://builder-0.devnet.invalid"
+		n.RunTo(max(n.Now(), setPolicyAtOnce(n, func(policy *manifest.Policy) {
+			policy.Builders = duty.BuilderList(strings.Replace(url, "//", fmt.Sprint("//", relay, "@"), 1))
+		})) + 1.5)
+		var asked atomic.Int64
+		n.Operator(1).Nodes[0].Use(virtual.On("/validator/blocks/", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if body := string(bodyOf(r)); !strings.Contains(body, url) || strings.Contains(body, relay.String()) ||
+				!strings.Contains(body, `"max_execution_payment":"0"`) {
+				n.T.Errorf("the node was asked with %s", body)
+			}
+			asked.Add(1)
+			next.ServeHTTP(w, r)
+		}))
+		if n.RunTo(32); asked.Load() == 0 {
+			n.T.Error("no block was asked for")
+		}
+	})
 }

@@ -57,7 +57,7 @@ func CheckGasLimit(limit uint64) error {
 // Masked stands for what MaskBuilders has left out.
 const Masked = "***"
 
-var urlQuery = regexp.MustCompile(`(\?|#auth=)\S+`)
+var urlQuery = regexp.MustCompile(`(\?|#auth=|#0x)\S+`)
 
 // MaskBuilders leaves out each query and all auth data, either of which may hold an access key.
 // The guardian must see the rest of a builder's URL, since it signs for that builder.

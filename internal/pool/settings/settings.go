@@ -124,14 +124,14 @@ func parseBuilders(text string) (manifest.BuilderChoice, duty.BuilderList, error
 	case "no", "n", "false", "0":
 		return manifest.NoBuilders, "", nil
 	}
-	list := duty.BuilderList(strings.Join(typed.SplitURLs(text), " "))
 	switch {
 	case !strings.Contains(text, "://"):
 		return 0, "", errors.New("write yes, no or builders' URLs, or nothing to follow the pool")
 	case strings.Contains(text, input.Masked):
 		return 0, "", fmt.Errorf("%s stands for what a listing hides: write the whole URL", input.Masked)
 	}
-	return manifest.UsesBuilders, list, list.CheckNew()
+	list, err := duty.NewBuilderList(typed.SplitURLs(text))
+	return manifest.UsesBuilders, list, err
 }
 
 // formatted is a number as a spreadsheet shows it. A gas limit has millions and no fraction, so no mark is in doubt.
