@@ -43,7 +43,7 @@ func (c *crowd) Serve(secured *tls.Conn, _ ed25519.PublicKey) {
 func (c *crowd) answer(conn *keyapi.Conn, r keyapi.Request) error {
 	switch r.Step {
 	case keyapi.Greet.Name:
-		return always(keyapi.Greet, conn, r, keyapi.Welcome{Version: keyapi.Version, Release: buildinfo.Version(), FirmChecks: true})
+		return always(keyapi.Greet, conn, r, keyapi.Welcome{Version: keyapi.Version, Release: buildinfo.Version()})
 	case keyapi.ReadLog.Name:
 		return always(keyapi.ReadLog, conn, r, c.read())
 	case keyapi.ShowCondition.Name:

@@ -1,6 +1,6 @@
 # S1621: members on v0.3.0 pass an import that another member has seen live
 
-**Status.** Fixed unless 2f + 1 members run v0.3.0 or lie, and `pool import` deals no new key to such a committee. The rest is under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed: by the rule below, and then by [the gates](../decisions/pool-gates.md).
 
 **Found by.** The author of the fix for [S1620](S1620.md), as what that fix leaves.
 
@@ -21,8 +21,10 @@ An operator's greeting says that its checks are firm. `pool import` refuses a fi
 | Refuse a second import too | It may bring a fuller history to members that sign already. To hold that back can slash |
 | Put the refusal into the log | v0.3.0 obeys only a stop or a later import, and each takes the whole key |
 
-**What is left.** 2f + 1 members that run v0.3.0 or lie make a signature with no code of this release. They can still get a key from v0.3.0's command, by a second import, or by going back to v0.3.0 during the check.
+**What that left.** 2f + 1 members that run v0.3.0 or lie make a signature with no code of this release. They could still get a key from v0.3.0's command, or by a second import.
+
+**The gates.** The greeting's version, now 6, replaces its optional field. `pool import` refuses a second import too if more than f members are outdated, and names `pool stop` for a key that must not sign: a stop ends the signing as soon as a fuller history would. An upgraded member takes no deal from an earlier pool program, and an import needs the receipt of every member. So a key reaches over f old members only if the pool's program and all of its members are old, and then nothing of this release takes part. A member that goes back to v0.3.0 counts as faulty.
 
 **Cost.** Two optional fields in a verdict, and one each in the vault and the greeting. A first import waits until all but f members have upgraded. The automatic choice of members does not avoid those on v0.3.0. A dead member can stop a key that v0.3.0 has passed: [C1882](C1882.md).
 
-**Test.** `TestAMemberThatHasMissedACheckPutsASightingBeforeOldVerdicts`, `TestAPassThatV030HasStoredIsNotFirmAfterTheUpgrade`, `TestNoFirstImportIsOrderedToMoreThanFMembersOnV030`, `TestAnOpenImportIsNotDealtToMoreThanFMembersOnV030`, `model/chainlog/hearsay.go`, and the mutants `import-passes-by-few-old-verdicts`, `import-stored-pass-is-firm` and `import-open-is-dealt-to-old-members`. Expected to fail: `TestAnImportThatV030HasDealtToThreeOfItsMembersStaysRefused`, in which frames stand in for v0.3.0.
+**Test.** `TestAMemberThatHasMissedACheckPutsASightingBeforeOldVerdicts`, `TestAPassThatV030HasStoredIsNotFirmAfterTheUpgrade`, `TestNoImportIsOrderedToMoreThanFOutdatedMembers`, `TestAnOpenImportIsNotDealtToMoreThanFOutdatedMembers`, `TestAnOperatorChangesNothingForAnEarlierPoolProgram`, `model/chainlog/hearsay.go`, and the mutants `import-passes-by-few-old-verdicts`, `import-stored-pass-is-firm` and `import-open-is-dealt-to-old-members`. The marked test is gone. It had three members' frames pass a key that only an old pool program can now deal to them.

@@ -118,7 +118,7 @@ func (p openPool) printLog(log report.LogSummary) {
 			"Run this again with another --execution, to see whose node is wrong.", names.list(log.Forked))
 	}
 	if len(log.Outdated) > 0 {
-		cli.Say(p.cmd, "These operators MUST UPGRADE, since their release cannot read the log: %s.", names.list(log.Outdated))
+		cli.Say(p.cmd, "These operators MUST UPGRADE before this release can migrate the pool: %s.", names.list(log.Outdated))
 	}
 	p.sayWaiting(log.Waiting)
 }

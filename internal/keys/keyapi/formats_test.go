@@ -1,8 +1,10 @@
 package keyapi
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -19,10 +21,22 @@ type exchange[Q, A any] struct {
 	Answer   A `codec:"2,answer"`
 }
 
+func formatOf[Q, A any](s Step[Q, A], version uint64) codec.Format[exchange[Q, A]] {
+	return codec.Format[exchange[Q, A]]{Schema: codec.Schema{Kind: "step " + s.Name, Version: version, Type: reflect.TypeFor[exchange[Q, A]]()}}
+}
+
 // checkStep holds a step's name, question and answer to a sample, under the version of the steps.
+// The samples of earlier versions must still be read: v0.3.1's operators work with us, and v0.2.0's greet us.
 func checkStep[Q, A any](t *testing.T, s Step[Q, A]) {
 	t.Helper()
-	samples.CheckFilled(t, codec.Format[exchange[Q, A]]{Schema: codec.Schema{Kind: fmt.Sprint("step ", s.Name), Version: Version, Type: reflect.TypeFor[exchange[Q, A]]()}})
+	samples.CheckFilled(t, formatOf(s, Version))
+	for name, stored := range samples.Every(t, formatOf(s, Version).Schema) {
+		var version uint64
+		_, err := fmt.Sscanf(strings.TrimPrefix(name, "step-"+s.Name), ".v%d", &version)
+		if _, unread := formatOf(s, version).Decode(stored); err != nil || unread != nil {
+			t.Errorf("%s: %v", name, cmp.Or(err, unread))
+		}
+	}
 }
 
 func TestSampleSteps(t *testing.T) {
@@ -66,24 +80,4 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, FetchTable)
 	checkStep(t, CheckSeat)
 	checkStep(t, FetchSeat)
-}
-
-// A pool and an operator of the release before still greet and survey each other, as a migration needs.
-func TestStepsOfVersion4AreStillRead(t *testing.T) {
-	readsVersion4(t, Greet, "")
-	readsVersion4(t, Survey, "")
-	readsVersion4(t, Show, "+certificate.v2+sharing.v2")
-	readsVersion4(t, ListPeerStats, "")
-	readsVersion4(t, ShowCondition, "")
-	readsVersion4(t, ListNodes, "")
-	readsVersion4(t, ListSuspects, "")
-}
-
-func readsVersion4[Q, A any](t *testing.T, s Step[Q, A], inside string) {
-	t.Helper()
-	schema := codec.Schema{Kind: "step " + s.Name, Version: 4, Type: reflect.TypeFor[exchange[Q, A]]()}
-	stored := samples.Stored(t, "step-"+s.Name+".v4"+inside+".cbor", nil)
-	if _, err := (codec.Format[exchange[Q, A]]{Schema: schema}).Decode(stored); err != nil {
-		t.Errorf("%s: %v", s.Name, err)
-	}
 }

@@ -81,7 +81,7 @@ func (h *Holding) Of(sharing []manifest.Digest) Holding {
 // Glimpses is one operator's answers for a list of marks. The zero value has no look.
 type Glimpses []Result[Glimpse]
 
-// AskGlance asks about some marks, if they are many. The operator must not be of a version before FirstOnChain.
+// AskGlance asks about some marks, if they are many.
 func AskGlance(conn *Conn, marks []Mark, work time.Duration) (Glimpses, error) {
 	return Glance.Ask(conn, GlanceQuestions(marks), work)
 }

@@ -41,7 +41,7 @@ func (c *command) chooseCommittees(sizes []int, named []cluster.OperatorID) ([][
 	pool.Unread = c.options.delegated
 	committees, err := pool.Choose(sizes, named)
 	if err != nil && len(pool.Failing) > 0 {
-		pool.Failing = filter(pool.Failing, c.isOutdated)
+		pool.Failing = nil
 		committees, err = pool.Choose(sizes, named)
 		c.seating.needed = slices.Concat(committees...)
 	}

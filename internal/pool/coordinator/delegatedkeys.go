@@ -28,11 +28,6 @@ func (p *Pool) orderDigest(key mandate.NewKey, credentials deposit.Credentials, 
 	return sha256.Sum256(append(codec.Marshal(order), p.options.request...))
 }
 
-// asLaterTry hides an order's note from v0.3.0, which would make that try even after an earlier one has won.
-func asLaterTry(order manifest.Digest) manifest.Digest {
-	return sha256.Sum256(append([]byte("splitkey later try\x00"), order[:]...))
-}
-
 func (p *Pool) noteOrdered(order *mandate.Create) error {
 	notes, err := p.folder.Notes()
 	if err != nil {
@@ -40,11 +35,7 @@ func (p *Pool) noteOrdered(order *mandate.Create) error {
 	}
 	var digests []manifest.Digest
 	for _, key := range order.Keys {
-		digest := p.orderDigest(key, order.Credentials, order.Gwei, order.Own)
-		if !p.isLacking(key.ValidatorID) {
-			digest = asLaterTry(digest)
-		}
-		digests = append(digests, key.ValidatorID, digest)
+		digests = append(digests, key.ValidatorID, p.orderDigest(key, order.Credentials, order.Gwei, order.Own))
 	}
 	return notes.AddOrders(digests)
 }
@@ -93,8 +84,7 @@ func (c *command) isInScope(v *validator) bool {
 // hasOrdered reports whether noteOrdered has noted a key on these terms.
 func (p *Pool) hasOrdered(key mandate.NewKey, terms mandate.Create) bool {
 	notes, err := p.notes()
-	digest := p.orderDigest(key, terms.Credentials, terms.Gwei, terms.Own)
-	return err == nil && (notes.Ordered(digest) || notes.Ordered(asLaterTry(digest)))
+	return err == nil && notes.Ordered(p.orderDigest(key, terms.Credentials, terms.Gwei, terms.Own))
 }
 
 // isTakenByOthers takes the leading try of a planned id, or nil.

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,12 +39,8 @@ func (c *command) callMembers(committees [][]cluster.OperatorID) {
 	}
 }
 
-func (c *command) isOutdated(id cluster.OperatorID) bool {
-	return errors.Is(c.silent[id], calls.ErrOutdated)
-}
-
 // checkLinks calls the members of some committees, and has them call each other. It reports whether one more turns out to
-// be silent, outdated or cut off.
+// be silent or cut off.
 func (c *command) checkLinks(committees [][]cluster.OperatorID) (found bool) {
 	silent := len(c.silent)
 	if len(committees) > 0 {
@@ -57,7 +52,7 @@ func (c *command) checkLinks(committees [][]cluster.OperatorID) (found bool) {
 	return found || len(c.silent) > silent
 }
 
-// linked plans again for as long as the plan gives a new seat to an operator that turns out to be silent, outdated or cut off.
+// linked plans again for as long as the plan gives a new seat to an operator that turns out to be silent or cut off.
 // A member keeps its seat, since only the guardian may decide to replace it.
 func (c *command) linked(plan func() ([]mandate.Order, error)) ([]mandate.Order, error) {
 	for {
@@ -103,7 +98,7 @@ func movesOf(orders []mandate.Order) (moves []mandate.Move) {
 func (c *command) orderSeats(plan func() ([]mandate.Order, error)) error {
 	return c.notingSeats(c.order, func() ([]mandate.Order, error) {
 		orders, err := c.linked(plan)
-		return orders, cmp.Or(err, c.checkFirstImports(orders))
+		return orders, cmp.Or(err, c.checkImports(orders))
 	})
 }
 

@@ -83,12 +83,15 @@ func (c *command) nextTries(mandated []manifest.Digest) ([]mandate.Order, error)
 		return nil, err
 	}
 	var committees [][]cluster.OperatorID
-	byNaming := map[bool][]*validator{}
 	for _, v := range undealt {
-		named := c.options.request == "" && isNamed(book, v.ValidatorID)
-		committees, byNaming[named] = append(committees, v.Open.Members), append(byNaming[named], v)
+		committees = append(committees, v.Open.Members)
 	}
 	c.callMembers(committees)
+	byNaming := map[bool][]*validator{}
+	for _, v := range filter(undealt, c.isBarredToOldPools) {
+		named := c.options.request == "" && isNamed(book, v.ValidatorID)
+		byNaming[named] = append(byNaming[named], v)
+	}
 	orders, err := c.linked(func() ([]mandate.Order, error) {
 		pool := c.planner().Only(d.Operators)
 		pool.Unread = true
@@ -105,22 +108,23 @@ func (c *command) nextTries(mandated []manifest.Digest) ([]mandate.Order, error)
 	}), err
 }
 
+// isBarredToOldPools reports whether an honest member of an open try has upgraded, and so makes no key for an earlier
+// pool program. v0.3.0 takes tries for different validators: with an earlier copy of the store, it would fund this one too.
+func (c *command) isBarredToOldPools(v *validator) bool {
+	return len(filter(v.Open.Members, c.versions.IsUpgraded)) > cluster.Tolerated(len(v.Open.Members))
+}
+
 func (p *Pool) unusedTries(validatorID manifest.Digest) []manifest.Digest {
 	return filter(manifest.TriesOf(validatorID), func(id manifest.Digest) bool { return p.State().Validator(id) == nil })
 }
 
-// takeOver gives some tries, before they are ordered, the customers of those that lead so far, and their place in the store.
+// takeOver gives some tries, before they are ordered, the customers of those that lead so far.
 func (c *command) takeOver(tries []mandate.NewKey) error {
 	book, err := c.Customers()
 	byCustomer := map[string][]manifest.Digest{}
-	var leaders []*validator
 	for _, key := range tries {
-		leader := c.leading(key.ValidatorID)
-		name := book.Latest(leader.ValidatorID)
-		leaders, byCustomer[name] = append(leaders, leader), append(byCustomer[name], key.ValidatorID)
-	}
-	if err == nil {
-		err = c.unshare(leaders)
+		name := book.Latest(c.leading(key.ValidatorID).ValidatorID)
+		byCustomer[name] = append(byCustomer[name], key.ValidatorID)
 	}
 	for name, ids := range byCustomer {
 		if err == nil {
@@ -128,22 +132,4 @@ func (c *command) takeOver(tries []mandate.NewKey) error {
 		}
 	}
 	return err
-}
-
-// unshare takes out of the store the orders of tries that are outranked, or about to be. v0.3.0 takes tries for different
-// validators, and makes each that the store has noted. The folder keeps its own note, since a late switch can still win.
-func (c *command) unshare(outranked []*validator) error {
-	if len(outranked) == 0 {
-		return nil
-	}
-	notes, err := c.folder.Notes()
-	if err != nil {
-		return err
-	}
-	var digests []manifest.Digest
-	for _, v := range outranked {
-		key, terms := c.firstOrder(v)
-		digests = append(digests, c.orderDigest(key, terms.Credentials, terms.Gwei, terms.Own))
-	}
-	return notes.UnshareOrders(digests)
 }

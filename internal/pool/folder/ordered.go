@@ -50,21 +50,6 @@ func (n *Notes) KeepOrders(validatorIDs []manifest.Digest) error {
 	return n.AddOrders(slices.Collect(maps.Keys(n.plans)))
 }
 
-// UnshareOrders moves those of some digests that the store has into the folder's own copy.
-func (n *Notes) UnshareOrders(digests []manifest.Digest) error {
-	shared := slices.DeleteFunc(slices.Clone(digests), func(digest manifest.Digest) bool { return !n.plans[digest] })
-	if len(shared) == 0 {
-		return nil
-	}
-	if err := n.AddOrders(shared); err != nil {
-		return err
-	}
-	for _, digest := range shared {
-		delete(n.plans, digest)
-	}
-	return n.save()
-}
-
 // Ordered reports whether AddOrders has noted a digest.
 func (n *Notes) Ordered(digest manifest.Digest) bool {
 	if n.ordered == nil {

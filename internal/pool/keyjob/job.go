@@ -25,6 +25,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/dkg"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/sender"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
@@ -100,18 +101,17 @@ func ordered(v *poolstate.Validator) *Job {
 // Create returns the job for a new key's open move.
 func Create(v *poolstate.Validator) *Job { return ordered(v) }
 
-// CheckFirstImport fails if a key's members could sign although one of them has seen it live: more than f are lax, as
-// calls.Conns.IsLax has it, and f others may lie. A second import is not held to that, since its history must reach them.
-func CheckFirstImport(roster manifest.Roster, members []cluster.OperatorID, isLax func(cluster.OperatorID) bool) error {
+// CheckImport fails if a key's members could sign although one of them has seen it live: more than f are outdated, and f
+// others may lie. v0.3.0 forgives such a sighting, and greets just as v0.3.1 does.
+func CheckImport(roster manifest.Roster, members []cluster.OperatorID, versions calls.Versions) error {
 	var names []string
-	for _, id := range members {
-		if isLax(id) {
-			names = append(names, roster[id].Name)
-		}
+	for _, id := range versions.Outdated(members) {
+		names = append(names, roster[id].Name)
 	}
 	if most := cluster.Tolerated(len(members)); len(names) > most {
-		return fmt.Errorf("%s run v0.3.0, which can sign for an imported key that another member has seen live. "+
-			"Only %d of its %d members may: have them upgrade, or name others with --committee", strings.Join(names, ", "), most, len(members))
+		return fmt.Errorf("%s run an earlier release, which may sign for an imported key that another member has seen live. "+
+			"Only %d of its %d members may: have them upgrade, or name others with --committee. "+
+			"If they have the key already, and it MUST NOT SIGN, run `splitkey pool stop`", strings.Join(names, ", "), most, len(members))
 	}
 	return nil
 }

@@ -80,8 +80,9 @@ func (a *attempt) runSessions(jobs []*Job, expiry duty.Epoch) {
 	a.introduce(prune())
 	a.step("dealing")
 	calls.Ask(a.conns, keyapi.Open, prune(), (*session).open)
+	versions := a.conns.Versions()
 	for _, s := range live {
-		a.checkMembers(s)
+		s.checkMembers(a.conns.Operators, versions)
 	}
 	calls.Ask(a.conns, keyapi.Deal, prune(), (*session).deal)
 	calls.Ask(a.conns, keyapi.Receive, prune(), (*session).receive)
@@ -181,9 +182,9 @@ func (s *session) open(ask calls.Asker[keyapi.Opening, keyapi.Joining]) {
 }
 
 // checkMembers follows open, by when each member has said what it runs.
-func (a *attempt) checkMembers(s *session) {
-	if s.imported != nil && s.Generation == 0 {
-		s.job.Err = cmp.Or(s.job.Err, CheckFirstImport(a.conns.Operators, s.Members.IDs(), a.conns.IsLax))
+func (s *session) checkMembers(roster manifest.Roster, versions calls.Versions) {
+	if s.imported != nil {
+		s.job.Err = cmp.Or(s.job.Err, CheckImport(roster, s.Members.IDs(), versions))
 	}
 }
 

@@ -61,7 +61,10 @@ var ErrNotAsked = errors.New("the chain was not asked")
 // Open returns what the folder has of the log. Until Sync, the head goes by stored records that nothing has verified.
 func Open(f *folder.Folder) (*Copy, error) {
 	c := &Copy{folder: f, failure: ErrNotAsked, moved: manifest.Roster{}}
-	return c, c.load()
+	if err := c.load(); err != nil || !c.final.Opened {
+		return c, err
+	}
+	return c, f.MarkMigrated() // another folder may have migrated the pool, and shared its store
 }
 
 func (c *Copy) load() error {

@@ -33,7 +33,7 @@ type LogSummary struct {
 	Witnesses []cluster.OperatorID `json:"witnesses,omitempty"`
 
 	Silent   []cluster.OperatorID `json:"silent,omitempty"`
-	Outdated []cluster.OperatorID `json:"outdated,omitempty"` // these run a release that cannot read the log
+	Outdated []cluster.OperatorID `json:"outdated,omitempty"` // these must upgrade before this release can migrate the pool
 	Forked   []cluster.OperatorID `json:"forked,omitempty"`   // these name other final records than ours
 	// Lagging answer, and lack records that have been final for over an epoch.
 	Lagging []cluster.OperatorID `json:"lagging,omitempty"`

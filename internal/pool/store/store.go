@@ -21,10 +21,13 @@ import (
 // Layout: A pool's store
 //
 // A pool's store (`pool.db`) is a SQLite database of records. In PostgreSQL the same tables lie in a schema, named
-// `splitkey_` and the first 8 bytes of the pool's id in hex.
+// `splitkey_` and the first 8 bytes of the pool's id in hex. Its version is 1 until the pool's log is on the chain, and then 2.
 
-// version is that of the tables. A build refuses a store of any other.
-const version = 1
+// The versions of a store, whose tables are the same. A build refuses a store of any that it does not know.
+const (
+	firstVersion    = 1
+	upgradedVersion = 2 // keeps v0.3.1 and earlier releases out: see MarkUpgraded
+)
 
 type table struct {
 	name    string
@@ -70,6 +73,7 @@ type database interface {
 // Store is an open database. Each method that changes it is one transaction, which is durable when the method returns.
 type Store struct {
 	name      string // for messages
+	version   int
 	remote    bool
 	db        database
 	failed    bool
@@ -130,20 +134,32 @@ func (s *Store) claim(pool manifest.Digest) error {
 	if err := s.db.commit(creations); err != nil {
 		return err
 	}
-	var storedVersion int
+	s.version = firstVersion
 	var owner []byte
-	err := s.db.eachRow(do(`SELECT version, pool FROM owner`), []any{&storedVersion, &owner}, func() error { return nil })
+	err := s.db.eachRow(do(`SELECT version, pool FROM owner`), []any{&s.version, &owner}, func() error { return nil })
 	switch {
 	case err != nil:
 		return err
 	case owner == nil:
-		return s.db.commit([]statement{do(`INSERT INTO owner VALUES ($1, $2)`, version, pool[:])})
-	case storedVersion != version:
-		return fmt.Errorf("it has version %d, and this build reads version %d", storedVersion, version)
+		return s.db.commit([]statement{do(`INSERT INTO owner VALUES ($1, $2)`, s.version, pool[:])})
+	case s.version != firstVersion && s.version != upgradedVersion:
+		return fmt.Errorf("it has version %d, and this build reads versions up to %d", s.version, upgradedVersion)
 	case string(owner) != string(pool[:]):
 		return errors.New("it belongs to another pool")
 	}
 	return nil
+}
+
+// MarkUpgraded raises the store's version, so that the releases up to v0.3.1 refuse it.
+func (s *Store) MarkUpgraded() error {
+	if s.version == upgradedVersion {
+		return nil
+	}
+	err := s.change(do(`UPDATE owner SET version = $1`, upgradedVersion))
+	if err == nil {
+		s.version = upgradedVersion
+	}
+	return err
 }
 
 // Close closes the database.

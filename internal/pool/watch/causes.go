@@ -314,9 +314,9 @@ var (
 		fix:  "It is lying, or an execution node is: its own, or ours. Run `splitkey pool status` with another --execution.",
 	})
 	logUnreadable = define(kind{
-		cause: "log_unreadable", severity: Warning, title: "Operators cannot read the pool's log",
-		text: "runs an earlier release, so it takes no part in any change",
-		fix:  "Ask it to upgrade. Until then it counts as faulty in each resharing.",
+		cause: "log_unreadable", severity: Warning, title: "Operators hold up the migration",
+		text: "runs an earlier release, so this one cannot migrate the pool",
+		fix:  "Migrate the pool with v0.3.1, or have every operator upgrade first.",
 	})
 	tpmUnreachable = define(kind{
 		cause: "tpm_unreachable", severity: Warning, title: "Operators cannot reach their TPMs",

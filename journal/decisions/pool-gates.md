@@ -1,0 +1,27 @@
+# Keeping old pool programs out
+
+## The problem
+
+Three bugs came from v0.3.0's pool program working on a pool that a later one had written: [S1621](../bugs/S1621.md), [L1641](../bugs/L1641.md) and [L1511](../bugs/L1511.md). Each had a trick that showed the old program only what it could bear, and each trick left a remainder. v0.3.0 and v0.3.1 cannot be told apart: both greet with version 5, and both call themselves v0.3.0.
+
+## The options
+
+| Option | What a trial with v0.3.0's own program showed | Taken |
+|---|---|---|
+| Raise the store's version | It refuses, but says "It is only a cache: move it away", and then runs on a new one | Yes, for unmarked folders that share a store |
+| A new text in `registry.json` | It refused all five commands tried, and blamed "an older build". An earlier copy of the folder has no mark | Yes |
+| Pool requests 6, and no change for version 5 | Its `pool create` in an unmarked copy made no key | Yes |
+| Raise the link's version | Restored images of v0.2.0 no longer get the dead end, and signed for 13 of 32 keys | No |
+| Deal imports only to committees that have all upgraded | Not tried. f old members and f liars cannot sign, so it would only delay imports | No |
+
+Only a pool whose log is on the chain is marked. One that has yet to migrate may need v0.3.1 again.
+
+## What it costs
+
+No duty. The gates shut out v0.3.1's pool program too, so an upgrade begins with the pool: an upgraded operator signs no exit for the old program. Operators of v0.3.1 accept version 6, since they allow one more than their own.
+The old program's words for the marks are wrong, and cannot be changed. The changelog says so.
+While over f of a committee's members are outdated, it gets no import, and no dead member of a delegated order is exchanged.
+
+## What it deleted
+
+The check of policies beside members on v0.2.0, the second call with the reader's key, the survey without a glance, the questions of version 4, the wait for a halted key's members, and the notes that hid tries from v0.3.0.
