@@ -34,7 +34,7 @@ var guardianFlags = []string{"--guardian", "guardian/guardian.vault", "--guardia
 var buildEarlierReleases = sync.OnceValue(func() error {
 	const script = `set -eo pipefail; mkdir -p "$2/source"; git -C .. archive "$1" | tar -xC "$2/source"
 		go build -C "$2/source" -trimpath -o "$2" ./cmd/splitkey ./cmd/splitkey-pool`
-	for _, commit := range append(slices.Clone(released.Commits), released.Third) {
+	for _, commit := range append(slices.Clone(released.Commits), released.Third, released.Fourth) {
 		if output, err := exec.Command("nice", "bash", "-c", script, "build", commit, filepath.Join(bin, commit)).CombinedOutput(); err != nil {
 			return fmt.Errorf("release %s does not build, which takes a clone with the whole history: %w\n%s", commit, err, output)
 		}
@@ -47,6 +47,7 @@ var buildEarlierReleases = sync.OnceValue(func() error {
 type fleet struct {
 	*stage
 	began       time.Time
+	hasOldLog   bool // so this release starts only once its downtime is accepted
 	environment []string
 	steps       [][]string     // of docs/pool.md
 	counted     chain.Overview // since which no attestation may be missed
@@ -70,7 +71,7 @@ func newFleetWithNoKeys(t *testing.T, release string) *fleet {
 	t.Cleanup(ports.Close)
 	t.Cleanup(f.group.Close)
 	t.Cleanup(f.showLogsOfAFailure)
-	f.began, f.address = time.Now(), ports.Addresses[0]
+	f.began, f.address, f.hasOldLog = time.Now(), ports.Addresses[0], slices.Contains(released.Commits, release)
 	if f.steps = stepPattern.FindAllStringSubmatch(walkThroughOf("migration"), -1); len(f.steps) != migrateStep+1 {
 		t.Fatalf("the page has %d steps", len(f.steps))
 	}
@@ -185,7 +186,11 @@ func (f *fleet) awaitLine(name, pattern string) (match []string) {
 
 func (f *fleet) start(release string, names ...string) {
 	for _, name := range names {
-		f.launch(release, name, "splitkey", "run", "--dir", name)
+		line := []string{"splitkey", "run", "--dir", name}
+		if release == thisRelease && f.hasOldLog {
+			line = append(line, "--accept-downtime")
+		}
+		f.launch(release, name, line...)
 	}
 	for _, name := range names {
 		f.awaitLine(name, "started")

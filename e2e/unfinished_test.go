@@ -47,6 +47,7 @@ func TestScriptAPoolFinishesWhatTheThirdReleaseHasLeft(t *testing.T) {
 	f.signDraft(old, "create.json", "create")
 	f.signDraft(old, "exit.json", "exit", f.overview().Validators[0].PublicKey.String(), "--save", "exits.json")
 
+	f.restart(released.Fourth, released.Operators...)
 	f.pool(thisRelease, "apply", "create.json")
 	f.expectDepositFiles(1, 5)
 	f.restart(thisRelease, "alice", "bob")

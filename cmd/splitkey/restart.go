@@ -43,6 +43,7 @@ For an upgrade, run this command from the new program: it tries the folder and t
 		Args:    cobra.NoArgs,
 	}
 	patience := cmd.Flags().Duration("wait", 3*time.Minute, "how long to wait for the new worker")
+	downtimeFlag(cmd)
 	restart := o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
 		defer cancel()
@@ -56,14 +57,12 @@ For an upgrade, run this command from the new program: it tries the folder and t
 		if !before.Stamps.Keeper {
 			return errors.New("the running operator has no keeper, so nothing was changed: stop it, and start it again")
 		}
-		if err := o.checkUpgrade(cmd, client, before); err != nil {
-			return fmt.Errorf("nothing was changed: %w", err)
-		}
-		ctx, cancel = context.WithTimeout(cmd.Context(), answerTimeout)
-		defer cancel()
-		// A worker with nothing to wait for may end before its answer has left.
-		if err := client.Restart(ctx); err != nil && !errors.Is(err, monitor.ErrNotRunning) {
+		withdraw, err := o.offerDowntime(cmd)
+		if err != nil {
 			return err
+		}
+		if err := o.askForRestart(cmd, client, before); err != nil {
+			return errors.Join(err, withdraw())
 		}
 		cmd.PrintErrln("The worker stops at its next good moment, within four slots.")
 		after, err := o.awaitNextWorker(cmd.Context(), client, *patience)
@@ -87,6 +86,19 @@ For an upgrade, run this command from the new program: it tries the folder and t
 	}
 	cli.Returns[restartResult](cmd)
 	return cmd
+}
+
+func (o *options) askForRestart(cmd *cobra.Command, client *monitor.Client, running monitor.Status) error {
+	if err := o.checkUpgrade(cmd, client, running); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), answerTimeout)
+	defer cancel()
+	// A worker with nothing to wait for may end before its answer has left.
+	if err := client.Restart(ctx); !errors.Is(err, monitor.ErrNotRunning) {
+		return err
+	}
+	return nil
 }
 
 // awaitNextWorker returns the status of the worker after the one that a client speaks to, once its start is placed.

@@ -45,6 +45,7 @@ func runCommand(o *options) *cobra.Command {
 		},
 	}
 	settingFlags(cmd)
+	downtimeFlag(cmd)
 	cli.Returns[runResult](cmd)
 	return cmd
 }
@@ -79,6 +80,9 @@ func (o *options) run(cmd *cobra.Command) error {
 
 // work runs the operator in this process.
 func (o *options) work(cmd *cobra.Command, config operator.Config, log *logbuffer.Log) error {
+	if err := o.takeFolderOver(cmd, log.Logger); err != nil {
+		return err
+	}
 	sysmon.Slow()
 	ctx, stopAtOnce := context.WithCancel(cmd.Context())
 	defer stopAtOnce()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,44 @@ import (
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
+
+const acceptDowntime = "accept-downtime"
+
+// downtimeFlag is for the commands by which this release takes over a folder.
+// It is off by default, since a pool that cannot migrate would never sign again: journal/decisions/pool-gates.md.
+func downtimeFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool(acceptDowntime, false, "upgrade although a pool has not migrated; its validators sign nothing until it has")
+}
+
+func acceptsDowntime(cmd *cobra.Command) bool {
+	accepts, _ := cmd.Flags().GetBool(acceptDowntime) // a command with no such flag accepts none
+	return accepts
+}
+
+// takeFolderOver comes before each worker's start. After a restart of the service, nothing has checked the upgrade.
+func (o *options) takeFolderOver(cmd *cobra.Command, log *slog.Logger) error {
+	if !o.has(operator.RecordFile) {
+		return nil // the start says so
+	}
+	if !acceptsDowntime(cmd) {
+		if err := operator.CheckDowntime(o.dir); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+	}
+	if err := operator.MarkUpgraded(o.dir); err != nil { // a full disk must not stop the duties
+		log.Warn("cannot note the upgrade in the folder", "error", err)
+	}
+	return nil
+}
+
+// offerDowntime leaves a person's acceptance in the folder, for the running worker's check of this program, and for the next
+// worker: both have the flags of `splitkey run`. The function that it returns takes that back.
+func (o *options) offerDowntime(cmd *cobra.Command) (withdraw func() error, _ error) {
+	if !acceptsDowntime(cmd) || o.has(operator.UpgradedFile) {
+		return func() error { return nil }, nil
+	}
+	return func() error { return os.Remove(o.path(operator.UpgradedFile)) }, operator.MarkUpgraded(o.dir)
+}
 
 // checkUpgrade returns why this program would not start in the place of a worker that runs another.
 // That worker checks a restart too, but knows only its own release's rules.
@@ -56,7 +95,7 @@ func runOf(worker *keeper.Process, theirs *options) (*cobra.Command, error) {
 func (o *options) checkInPlaceOf(cmd *cobra.Command, worker *keeper.Process, running monitor.Status) error {
 	var theirs options
 	run, err := runOf(worker, &theirs)
-	if err := cmp.Or(err, worker.CheckKeeper()); err != nil || run == nil {
+	if err != nil || run == nil {
 		return err
 	}
 	config, err := operator.LoadConfig(o.path(operator.ConfigFile), overridesIn(run, worker.Getenv)...)
@@ -94,7 +133,7 @@ func versionCommand() *cobra.Command {
 func checkAsSuccessor(ctx context.Context, worker *keeper.Process) error {
 	var theirs options
 	run, err := runOf(worker, &theirs)
-	if err := cmp.Or(err, worker.CheckKeeper()); err != nil || run == nil {
+	if err != nil || run == nil {
 		return err
 	}
 	config, err := theirs.config(run)

@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -22,7 +21,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/keeper"
@@ -38,7 +36,10 @@ var workersPID = filepath.Join("a", operator.RunDir, keeper.PIDFile)
 // answerAsOldWorker gives the folder "a" the status port of a healthy worker that checks nothing.
 func (s *shell) answerAsOldWorker() {
 	const recent = 1 << 20 // past the slot at which the chain begins
-	status := monitor.Status{Beacons: []beacon.Health{{Head: recent}}, Logs: []logkeeper.Health{{HeadEpoch: new(duty.Epoch(recent))}}}
+	s.answerAsOldWorkerWith(monitor.Status{Beacons: []beacon.Health{{Head: recent}}, Logs: []logkeeper.Health{{HeadEpoch: new(duty.Epoch(recent))}}})
+}
+
+func (s *shell) answerAsOldWorkerWith(status monitor.Status) {
 	status.Stamps.Keeper, status.Profile.Release = true, "an earlier one"
 	port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
@@ -153,37 +154,6 @@ func TestTheNextProgramChecksItselfForAWorker(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAnUpgradeIsRefusedUnderAPausedKeeper(t *testing.T) {
-	tier.RealTime(t)
-	s := besideOldWorker(t, "")
-	s.write("run", "echo $$; read end\n")
-	parent := exec.CommandContext(s.Context(), "sh", "-c", "_SPLITKEY_KEEPER=1 sh run; true")
-	testpool.Must(parent.StdinPipe())
-	output := testpool.Must(parent.StdoutPipe())
-	s.must(parent.Start())
-	s.Cleanup(func() { _ = parent.Wait() })
-	s.write(workersPID, testpool.Must(bufio.NewReader(output).ReadString('\n')))
-	s.must(parent.Process.Signal(syscall.SIGSTOP))
-	testpool.Must(syscall.Wait4(parent.Process.Pid, nil, syscall.WUNTRACED, nil))
-	s.fails("restart --dir a", "the keeper is paused")
-}
-
-func TestAnUpgradeWithNoProcIsCheckedByTheWorkersFlags(t *testing.T) {
-	tier.RealTime(t)
-	known.Bug(t, "M1840", workerWasAsked)
-	s := besideOldWorker(t, "--deadline 40s")
-	s.must(os.Remove(workersPID))
-	s.fails("restart --dir a", "slots last only 12s")
-}
-
-func TestAnUpgradeWithNoPasswordFileIsRefusedForADamagedVault(t *testing.T) {
-	tier.RealTime(t)
-	known.Bug(t, "M1840", workerWasAsked)
-	s := besideOldWorker(t, "")
-	s.must(os.Truncate("a/keys.vault", 8192))
-	s.fails("restart --dir a", "it is damaged")
 }
 
 func TestARestartIsRefusedForAnotherProgramsSocketOnItsOwnPort(t *testing.T) {

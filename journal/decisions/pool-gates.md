@@ -25,3 +25,16 @@ While over f of a committee's members are outdated, it gets no import, and no de
 ## What it deleted
 
 The check of policies beside members on v0.2.0, the second call with the reader's key, the survey without a glance, the questions of version 4, the wait for a halted key's members, and the notes that hid tries from v0.3.0.
+
+## Refusing the upgrade
+
+An operator of this release signs nothing for a pool that has not migrated, and a pool with [X941](../bugs/X941.md), [M161](../bugs/M161.md) or [M162](../bugs/M162.md) never can. So the new program refuses to take over such an operator's folder. It can be asked in three ways: by its own `restart`, by v0.3.1's worker, which runs its `version`, and by a plain start.
+
+| Question | Answer | Why not otherwise |
+|---|---|---|
+| By what does it judge? | The stored final logs of the pools that it serves, and of stopped pools that seat it | The vault would be exact, but `version` has no password. If a start judged more strictly than `version`, a healthy worker would end for one that refuses |
+| When? | Only in a folder with a slashing store, and no file `upgraded`, which each start writes | At every start, a lost log or a new pool would stop all of an operator's duties after a reboot |
+| Where is the acceptance? | `--accept-downtime` writes that file | v0.3.1's worker refuses an unknown setting, and passes no flag of `restart` on |
+| Start, and only warn? | No | The folder would be converted, and the pool down, before anybody read the warning |
+
+The price: a disk from before a migration needs the flag once, and a worker that crashes after the program was replaced does not come back until a person has chosen.

@@ -38,7 +38,7 @@ chmod 644 alice/keys.vault
 show splitkey restart --dir alice --wait 5s && fail "a vault that others can read was accepted"
 chmod 600 alice/keys.vault
 [ "$(worker)" = "$before" ] || fail "a refused restart has ended the worker"
-if [ -e /proc/self ]; then # a worker of v0.3.0 checks little, but it asks the next program for its version
+if [ -e /proc/self ]; then # a worker of v0.3.1 knows only its own rules, but it asks the next program for its version
   mkdir earlier && echo 'splitkey version; exit' > earlier/run
   (cd earlier && _SPLITKEY_KEEPER=1 sh run --dir ../alice --listen 127.0.0.1:0 --deadline 40s) 2>&1 | grep 'slots last only' ||
     fail "the next program has not checked the flags of the worker that asks"

@@ -26,9 +26,11 @@ func TestEachReleasesFoldersWithALaneOpenSignAndReshare(t *testing.T) {
 				}
 				r.expectEveryKeyToSign("after the upgrade")
 				r.connect()
-				if r.pool.Definition().HasOldLog() {
+				if name == "943b0e31+"+released.Third {
 					r.expectDeadEnd(false)
 					r.migrateTo(3, nil) // v0.3.0's opening, a new hot key, and the epilogue
+				}
+				if r.pool.Definition().HasOldLog() {
 					r.expectDeadEnd(true)
 				}
 				r.expectExit(r.Seen.Validators[0].PublicKey)

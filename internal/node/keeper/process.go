@@ -78,28 +78,6 @@ func (p *Process) RunsThisProgram() bool {
 	return noTheirs == nil && noOurs == nil && os.SameFile(theirs, ours)
 }
 
-// CheckKeeper fails if the worker's keeper is paused, and so would start no other. A worker of v0.3.0 does not ask.
-func (p *Process) CheckKeeper() error {
-	keeper, err := statusField(p.dir, "PPid")
-	if err != nil {
-		return err
-	}
-	state, err := statusField(filepath.Join("/proc", keeper), "State")
-	if strings.EqualFold(state, "T") { // by a signal, or by a debugger
-		return fmt.Errorf("the keeper is paused, and would start no worker: run `kill -CONT %s`", keeper)
-	}
-	return err
-}
-
-func statusField(process, name string) (value string, _ error) {
-	text, err := os.ReadFile(filepath.Join(process, "status"))
-	if err == nil {
-		_, rest, _ := strings.Cut(string(text), "\n"+name+":")
-		_, err = fmt.Sscan(rest, &value)
-	}
-	return value, err
-}
-
 // Ports returns those on which the worker listens for TCP, each as ":PORT".
 func (p *Process) Ports() (ports []string) {
 	own, _ := p.sockets("tcp")

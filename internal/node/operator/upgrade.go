@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -19,16 +22,19 @@ var ErrVaultUnchecked = errors.New("no password file is at hand")
 // CheckUpgrade is checkRestart from outside, for a worker of another program: that one judges by its own rules.
 // It takes the next worker's configuration, and the running one's status and addresses. It changes nothing.
 func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock, running monitor.Status, held []string) error {
+	if err := CheckDowntime(dir); err != nil {
+		return err
+	}
 	o := newUnderstudy(dir, config)
 	defer o.log.Close()
 	found, err := o.rehearse(unlock)
 	if err != nil && !errors.Is(err, ErrVaultUnchecked) {
 		return err
 	}
-	if err := cmp.Or(checkFolder(dir), config.TryPorts(o.seams.Sockets, dir, held...)); err != nil {
+	if err := cmp.Or(checkFolder(dir), checkNoLogIsOrphaned(dir), config.TryPorts(o.seams.Sockets, dir, held...)); err != nil {
 		return err
 	}
-	if found.LostDefinitions > running.LostDefinitions { // a worker that counts them checks them too, and v0.3.0 does neither
+	if found.LostDefinitions > running.LostDefinitions { // a worker that counts them checks them too, and v0.3.1 does neither
 		return errLostDefinition
 	}
 	chain, err := o.checkChain(!running.NoChainSpec)
@@ -59,6 +65,24 @@ func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock,
 		return fmt.Errorf("%w: %w", errLosesExecution, noHead)
 	}
 	return err
+}
+
+// checkNoLogIsOrphaned finds a lost definition with no password, for a worker of v0.3.1, which does not look for one.
+func checkNoLogIsOrphaned(dir string) error {
+	if !isOfEarlierRelease(dir) {
+		return nil
+	}
+	pools, err := definitionsIn(dir)
+	if err != nil {
+		return err
+	}
+	marks, _ := fs.Glob(os.DirFS(filepath.Join(dir, PoolsDir)), "*.final") // the pattern is sound
+	for _, name := range marks {
+		if !slices.ContainsFunc(pools, func(p storedPool) bool { id := p.ID(); return fmt.Sprintf("%x.final", id[:]) == name }) {
+			return fmt.Errorf("%w. If you hold no share of that pool, remove %s", errLostDefinition, filepath.Join(dir, PoolsDir, name))
+		}
+	}
+	return nil
 }
 
 // knownBeacons returns those of the operator's beacon nodes that are in force, as far as their addresses with no secrets show.
