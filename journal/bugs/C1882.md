@@ -9,3 +9,6 @@
 **Why no safe fix exists.** The three have the same vaults, hear the same, and see the same votes on the chain as if the dead member had seen the old client, and those votes were that client's. To pass the key then is [S1621](S1621.md): the model's controls `trustsUpgraded` and `secondedBy2f` sign beside it.
 
 **Test.** Expected to fail: `TestAMemberJoinsTwoThatV030HasPassedBesideOneThatDiedBeforeTheUpgrade`.
+
+**After the retirement.** It stays, and is wider than its title. v0.3.1 stores no firm pass either, and [takes denials](S961.md), so its passes need seconding as v0.3.0's do. Nothing can be deleted: stored passes of both must open, and peers on v0.3.1 give such verdicts.
+To call a stored pass firm would be the control `trustsUpgraded`. The backup that the status now asks for after a pass removes the case of a restored member, but not that of one which has missed the check.

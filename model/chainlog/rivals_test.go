@@ -17,6 +17,13 @@ func TestAnImportFromBeforeClaims(t *testing.T) {
 	expect(t, "repeatClaimsNothing", imports{counts: 5, beforeClaims: true, repeatClaimsNothing: true}, oneCommittee)
 }
 
+func TestLateSightings(t *testing.T) {
+	expect(t, "the rules", lateSightings{}, holds)
+	expect(t, "members that come late", lateSightings{}, passesLate)
+	expect(t, "skipsLaterEpochs", lateSightings{skipsLaterEpochs: true}, staysRefused)
+	expect(t, "takesDenials", lateSightings{takesDenials: true}, staysRefused)
+}
+
 func TestSightings(t *testing.T) {
 	expect(t, "the rules", sightings{}, holds)
 	expect(t, "a liar", sightings{}, passesBesideALiar)

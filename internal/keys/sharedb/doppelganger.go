@@ -90,11 +90,6 @@ func SourceBeforeCheck(passesIn duty.Epoch) duty.Epoch {
 	return max(passesIn, unchecked) - unchecked
 }
 
-// SurroundNoVoteBefore raises the least source to that of any vote from before an epoch.
-func (s *CertifiedShare) SurroundNoVoteBefore(epoch duty.Epoch) {
-	s.LeastSource = max(s.LeastSource, max(epoch, sourceLag)-sourceLag)
-}
-
 // skipLastVote begins the check of an import of the witnesses' log an epoch later than its low watermark allows. That log
 // left no room for a node that shows the old client's last vote in the next epoch.
 func (s *CertifiedShare) skipLastVote() {

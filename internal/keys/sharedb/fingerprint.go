@@ -20,7 +20,7 @@ func (c *Contents) NeedsAnyBackup() bool {
 }
 
 // Fingerprint changes with all that only a backup can bring back: the shares, the limits that we have promised, the
-// low watermark of an import, a doppelganger that we have seen, a resharing's certificate, and imported histories.
+// low watermark of an import, the verdict of its check, a resharing's certificate, and imported histories.
 // Indices and policies come back from the chain, so they do not count. The fingerprint is zero if there is none of those.
 // It is made of public values alone.
 func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
@@ -43,6 +43,9 @@ func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 			}
 			if held.Doppelganger.State == DoppelgangerDetected {
 				add(append(codec.Marshal(held.Shares), "live elsewhere"...))
+			}
+			if held.Imported() && held.Doppelganger.Passed() { // once the key has voted, no check can be run again
+				add(append(codec.Marshal(held.Shares), "passed"...))
 			}
 		}
 	}

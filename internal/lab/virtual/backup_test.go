@@ -142,33 +142,47 @@ func TestAVaultFromBeforeAnImportExpectsItsKey(t *testing.T) {
 	})
 }
 
-// The members see a vote in the epoch of their restore. It is their own.
-func TestAKeySignsAgainAfterARestoreToTheTimeOfItsCheck(t *testing.T) {
+// The members see a vote in the epoch of their restore. It is their own, which only a backup from after the pass shows.
+func TestAKeySignsAgainAfterARestoreOnlyFromBackupsThatHaveItsPass(t *testing.T) {
 	tier.Quick(t)
 	t.Parallel()
-	virtual.Run(t, oneImport(), func(n *virtual.Network) {
-		n.RunTo(0.7)
-		n.Pool.Do(importWith(keyOnTheChain(n), duty.Watermark{}))
-		var backups []virtual.Backup
-		for _, o := range n.Operators() {
-			backups = append(backups, o.BackUp())
-		}
-		n.RunTo(31.7)
-		restoredIn := n.Epoch()
-		if votes := votesOfTheImport(n); len(votes) == 0 || votes[len(votes)-1].Target.Epoch != restoredIn {
-			n.T.Fatalf("the committee has no vote in epoch %d", restoredIn)
-		}
-		for i, o := range n.Operators() {
-			o.Kill()
-			o.RestoreAll(backups[i])
-		}
-		for _, o := range n.Operators() {
-			o.Start()
-		}
+	for name, signs := range map[string]bool{"from the check": false, "from after it": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			virtual.Run(t, oneImport(), func(n *virtual.Network) {
+				n.RunTo(0.7)
+				n.Pool.Do(importWith(keyOnTheChain(n), duty.Watermark{}))
+				var backups []virtual.Backup
+				for _, o := range n.Operators() {
+					backups = append(backups, o.BackUp())
+				}
+				n.RunTo(31)
+				for i, o := range n.Operators() {
+					if !o.Status().NeedsBackup {
+						n.T.Errorf("operator %d asks for no backup after the pass", o.ID)
+					}
+					if signs {
+						backups[i] = o.BackUp()
+					}
+				}
+				n.RunTo(31.7)
+				restoredIn := n.Epoch()
+				if votes := votesOfTheImport(n); len(votes) == 0 || votes[len(votes)-1].Target.Epoch != restoredIn {
+					n.T.Fatalf("the committee has no vote in epoch %d", restoredIn)
+				}
+				for i, o := range n.Operators() {
+					o.Kill()
+					o.RestoreAll(backups[i])
+				}
+				for _, o := range n.Operators() {
+					o.Start()
+				}
 
-		n.RunTo(56)
-		if votes := votesOfTheImport(n); votes[len(votes)-1].Target.Epoch == restoredIn {
-			n.T.Errorf("the key signs no more: %+v", n.Operator(1).Shares().Count())
-		}
-	})
+				n.RunTo(56)
+				if votes := votesOfTheImport(n); signs == (votes[len(votes)-1].Target.Epoch == restoredIn) {
+					n.T.Errorf("the key signs: %v, with %+v", !signs, n.Operator(1).Shares().Count())
+				}
+			})
+		})
+	}
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // All members are restored to before their doppelganger check, and the old client is silent from then on.
-func TestARestoreOfAllMembersChangesNoVerdictOnAnImport(t *testing.T) {
+// If the key was quiet, the chain has the committee's own votes, which look just like that client's.
+func TestAfterARestoreOfAllMembersToBeforeTheirCheckAKeyNeedsASecondImport(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ wasLive, pruned bool }{
 		"the key was quiet":                         {},
@@ -46,26 +47,24 @@ func TestARestoreOfAllMembersChangesNoVerdictOnAnImport(t *testing.T) {
 				restore()
 				startAll(n, 1, 2, 3, 4)
 				n.RunTo(72.5)
-				if signs := len(votesOfTheImport(n)) > before; signs == c.wasLive {
-					n.T.Fatalf("the committee signs: %v", signs)
+				if len(votesOfTheImport(n)) > before {
+					n.T.Fatal("the committee signs")
 				}
-				if c.wasLive {
-					n.Pool.Do(importWith(secret, duty.Watermark{}))
-					if n.RunTo(128); len(votesOfTheImport(n)) == 0 {
-						n.T.Error("the key does not sign after a second import")
-					}
+				n.Pool.Do(importWith(secret, duty.Watermark{}))
+				if n.RunTo(128); len(votesOfTheImport(n)) == before {
+					n.T.Error("the key does not sign after a second import")
 				}
 			})
 		})
 	}
 }
 
-func TestAMemberThatHasLostAnImportHoldsUpNoCheck(t *testing.T) {
+func TestAMemberThatHasLostAnImportHoldsUpNoSecondImport(t *testing.T) {
 	t.Parallel()
 	expectVotesAfterRestores(t, 1, 2, 3, 4)
 }
 
-func TestAMemberThatHasLostItsOnlyKeyHoldsUpNoCheck(t *testing.T) {
+func TestAMemberThatHasLostItsOnlyKeyHoldsUpNoSecondImport(t *testing.T) {
 	t.Parallel()
 	expectVotesAfterRestores(t, 1, 2, 3, 5)
 }
@@ -73,11 +72,12 @@ func TestAMemberThatHasLostItsOnlyKeyHoldsUpNoCheck(t *testing.T) {
 // expectVotesAfterRestores takes the members of the pool's other key.
 func expectVotesAfterRestores(t *testing.T, others ...uint32) {
 	options := oneImport()
-	options.Scenario, options.Committee = "{operators: 5, validators: 1, slots_per_epoch: 4, slots: 96, proposal_share: 0}", others
+	options.Scenario, options.Committee = "{operators: 5, validators: 1, slots_per_epoch: 4, slots: 144, proposal_share: 0}", others
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(0.7)
 		restoreFourth := takeImages(n, 4)
-		n.Pool.Do(importToFour(keyOnTheChain(n)))
+		secret := keyOnTheChain(n)
+		n.Pool.Do(importToFour(secret))
 		restoreOthers := takeImages(n, 1, 2, 3)
 		n.RunTo(56.5)
 		killAll(n, 1, 2, 3, 4)
@@ -86,7 +86,9 @@ func expectVotesAfterRestores(t *testing.T, others ...uint32) {
 		restoreFourth()
 		restoreOthers()
 		startAll(n, 1, 2, 3, 4)
-		if n.RunTo(96); before == 0 || len(votesOfTheImport(n)) == before {
+		n.RunTo(88.5)
+		n.Pool.Do(importToFour(secret))
+		if n.RunTo(144); before == 0 || len(votesOfTheImport(n)) == before {
 			n.T.Errorf("the key voted %d times before the restores, and %d in all", before, len(votesOfTheImport(n)))
 		}
 	})

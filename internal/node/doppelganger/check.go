@@ -3,7 +3,7 @@
 // Each import has a check of its own, which begins when sharedb.Contents.Learn stores the import's certificate. Until the
 // check has passed, sharedb.Contents.InService keeps that generation from the signer. A [Checker] asks the beacon node.
 // A member that was down during the check takes the word of other members instead: see [Verdicts].
-// Without those it reads the check's first epochs from the chain: see [Gaps].
+// Without those it reads the epochs that it has missed from the chain: see [Gaps].
 package doppelganger
 
 import (
@@ -139,7 +139,7 @@ func (c *Checker) Poll(ctx context.Context, startedIn, now duty.Epoch) error {
 	}
 	c.observations = observations
 	err := errors.Join(c.begin(ctx, inactive), c.readOpenings(ctx), c.observe(ctx))
-	c.Gaps.note(c.observations, c.hasGap)
+	c.Gaps.note(c.observations)
 	return err
 }
 
@@ -228,7 +228,7 @@ func (c *Checker) count(key tbls.PublicKey, epoch duty.Epoch, isLive bool) (_ sh
 		seen = seen.quietIn(epoch)
 	}
 	if v, known := c.ShareDB.Contents().Validators[key]; known && seen.isLongQuiet() {
-		err := cmp.Or(c.MayPass.check(v.Current()), seen.checkAgainst(c.Peers.of(v.Current())), seen.checkOpening(), c.checkLater(seen, v.Current()))
+		err := cmp.Or(c.MayPass.check(v.Current()), seen.checkAgainst(c.Peers.of(v.Current())), seen.checkOpening(), seen.checkLater())
 		reached = err == nil
 		if err != nil && !seen.warned {
 			seen.warned = true
@@ -288,12 +288,7 @@ func (c *Checker) save(verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) er
 				delete(verdicts, key)
 				continue
 			}
-			contents.Change(key, func(v *sharedb.ValidatorShares) {
-				v.Current().SetCheck(verdict)
-				if seen := c.observations[key]; verdict.Passed() && seen.later < seen.from {
-					v.Current().SurroundNoVoteBefore(seen.from)
-				}
-			})
+			contents.Change(key, func(v *sharedb.ValidatorShares) { v.Current().SetCheck(verdict) })
 		}
 		return len(verdicts) > 0
 	})

@@ -17,7 +17,8 @@ import (
 // So a member that has missed an epoch of the opening reads that epoch's rewards, and waits if no node has them.
 //
 // If nobody has watched the opening, a member can refuse the key later. But a later vote on the chain may also be our own
-// committee's, from before a restore. So those epochs must be quiet too, or else every other member must deny a sighting.
+// committee's, from before a restore. Nobody's denial of a sighting could tell which, since a witness can be restored too.
+// So those epochs must be quiet as well, and with a vote in one only the other members' verdicts pass the key.
 // A vote from after our start is from before no restore of ours, and so is a sighting. Only 2f+1 verdicts overrule that.
 
 // span is the epochs from one up to, but not including, another.
@@ -41,7 +42,7 @@ func openingOf(check sharedb.DoppelgangerCheck, active duty.Epoch) span {
 	return span{from, min(from+sharedb.DoppelgangerEpochs, ownFrom)}
 }
 
-// unread returns the next epochs that must be quiet, whatever the other members say.
+// unread returns the next epochs in which a vote would be a sighting.
 func (o observation) unread() span {
 	if o.opening.isEmpty() {
 		return o.sinceStart
@@ -53,22 +54,29 @@ func (o observation) checkOpening() error {
 	if o.unread().isEmpty() {
 		return nil
 	}
-	return fmt.Errorf("we have missed epoch %d of its check, and no beacon node tells that epoch's rewards: "+
-		"add one that keeps old states, or have its pool import it again", o.unread().from)
+	return errMissed(o.unread().from)
 }
 
-func (c *Checker) checkLater(o observation, imported *sharedb.CertifiedShare) error {
-	if o.later >= o.from || c.Peers.allDenyAfter(imported, o.from) {
+func (o observation) checkLater() error {
+	switch {
+	case o.later >= o.from:
 		return nil
+	case o.votedLater:
+		return fmt.Errorf("it has voted in epoch %d, and we cannot tell whether that was its old client or its committee before a restore: "+
+			"bring back the members that have passed its check, or have its pool import it again", o.later)
 	}
-	return fmt.Errorf("we have missed epoch %d of its check, in which a member that is silent now may have seen it live: "+
-		"bring that member back, or have its pool import it again", o.later)
+	return errMissed(o.later)
 }
 
-// hasGap reports whether a check waits for an epoch that we have missed. The peers get an epoch more for their word.
-func (c *Checker) hasGap(key tbls.PublicKey, o observation) bool {
-	v, known := c.ShareDB.Contents().Validators[key]
-	return known && o.isLongQuiet() && (!o.unread().isEmpty() || o.until-o.from > sharedb.DoppelgangerEpochs && c.checkLater(o, v.Current()) != nil)
+func errMissed(epoch duty.Epoch) error {
+	return fmt.Errorf("we have missed epoch %d of its check, and no beacon node tells that epoch's rewards: "+
+		"add one that keeps old states, or have its pool import it again", epoch)
+}
+
+// hasGap reports whether a check waits for an epoch that we have missed. Later ones get an epoch more to be read.
+func (o observation) hasGap() bool {
+	hadTime := o.votedLater || o.until-o.from > sharedb.DoppelgangerEpochs
+	return o.isLongQuiet() && (!o.unread().isEmpty() || hadTime && o.checkLater() != nil)
 }
 
 // nextToRead returns the first epoch of which only the chain can tell us.
@@ -142,7 +150,7 @@ func (g *Gaps) Count() int {
 	return len(g.keys)
 }
 
-func (g *Gaps) note(observations map[tbls.PublicKey]observation, hasGap func(tbls.PublicKey, observation) bool) {
+func (g *Gaps) note(observations map[tbls.PublicKey]observation) {
 	if g == nil {
 		return
 	}
@@ -150,7 +158,7 @@ func (g *Gaps) note(observations map[tbls.PublicKey]observation, hasGap func(tbl
 	defer g.mu.Unlock()
 	g.keys = map[tbls.PublicKey]sharedb.DoppelgangerCheck{}
 	for key, seen := range observations {
-		if hasGap(key, seen) {
+		if seen.hasGap() {
 			g.keys[key] = seen.check
 		}
 	}

@@ -15,34 +15,24 @@ import (
 // One that has watched it goes by its own node, so a liar stops nobody who was there.
 // The zero value is ready, and is safe for concurrent use.
 type Sightings struct {
-	mu       sync.Mutex
-	liveIn   map[Verdict]map[manifest.Key]duty.Epoch
-	deniedIn map[Verdict]map[manifest.Key]duty.Epoch // when each member last said that it has no sighting
+	mu     sync.Mutex
+	liveIn map[Verdict]map[manifest.Key]duty.Epoch
 }
 
 // Note takes one operator's word, if that operator is a member of the import.
 func (s *Sightings) Note(c *sharedb.Contents, from manifest.Key, of Verdict, liveIn duty.Epoch) {
-	s.note(&s.liveIn, c, from, of, liveIn)
-}
-
-// NoteNone is Note for a member that has no sighting in the present epoch.
-func (s *Sightings) NoteNone(c *sharedb.Contents, from manifest.Key, of Verdict, now duty.Epoch) {
-	s.note(&s.deniedIn, c, from, of, now)
-}
-
-func (s *Sightings) note(words *map[Verdict]map[manifest.Key]duty.Epoch, c *sharedb.Contents, from manifest.Key, of Verdict, epoch duty.Epoch) {
 	if !of.countsFrom(c, from) {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if *words == nil {
-		*words = map[Verdict]map[manifest.Key]duty.Epoch{}
+	if s.liveIn == nil {
+		s.liveIn = map[Verdict]map[manifest.Key]duty.Epoch{}
 	}
-	if (*words)[of] == nil {
-		(*words)[of] = map[manifest.Key]duty.Epoch{}
+	if s.liveIn[of] == nil {
+		s.liveIn[of] = map[manifest.Key]duty.Epoch{}
 	}
-	(*words)[of][from] = epoch
+	s.liveIn[of][from] = liveIn
 }
 
 // Tidy forgets the checks that are over.
@@ -50,7 +40,6 @@ func (s *Sightings) Tidy(c *sharedb.Contents) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.liveIn, func(of Verdict, _ map[manifest.Key]duty.Epoch) bool { return !of.isAwaited(c) })
-	maps.DeleteFunc(s.deniedIn, func(of Verdict, _ map[manifest.Key]duty.Epoch) bool { return !of.isAwaited(c) })
 }
 
 func (s *Sightings) of(imported *sharedb.CertifiedShare) []duty.Epoch {
@@ -60,19 +49,4 @@ func (s *Sightings) of(imported *sharedb.CertifiedShare) []duty.Epoch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Collect(maps.Values(s.liveIn[Verdict{imported.PublicKey, imported.CheckName()}]))
-}
-
-// allDenyAfter reports whether every other member has said after an epoch that it has no sighting.
-func (s *Sightings) allDenyAfter(imported *sharedb.CertifiedShare, epoch duty.Epoch) bool {
-	lacking := len(imported.Members) - 1
-	if s != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for _, saidIn := range s.deniedIn[Verdict{imported.PublicKey, imported.CheckName()}] {
-			if saidIn > epoch {
-				lacking--
-			}
-		}
-	}
-	return lacking <= 0
 }

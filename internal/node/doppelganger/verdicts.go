@@ -83,7 +83,7 @@ func (t *Verdicts) Count(from manifest.Key, w Verdict, grounds Grounds) {
 
 // weigh reports whether some verdicts end a check, and the least source that then holds.
 //
-// An honest member on v0.3.0 may have forgiven a vote that another has seen. So its verdict counts only among 2f+1, who can
+// An earlier release may have forgiven a vote that another member has seen. So its verdict counts only among 2f+1, who can
 // sign without us. A vote that we have seen ourselves was our committee's only if so many have passed the key.
 // Without finality the highest least source costs votes. So seconded verdicts count only once we have waited for better ones.
 func weigh(members map[manifest.Key]Grounds, imported *sharedb.CertifiedShare, now duty.Epoch, hasWaited bool) (least duty.Epoch, enough bool) {

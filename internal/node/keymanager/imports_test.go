@@ -236,9 +236,9 @@ func TestAMemberThatWasDownTakesTheVerdictsOfFPlusOne(t *testing.T) {
 }
 
 // verdictFrame is a firm verdict on an import. With no name, it lists the key in a field that is no longer read.
-func verdictFrame(d *dealt, name manifest.ImportName) []byte { return passFrame(d, name, true) }
+func verdictFrame(d *dealt, name manifest.ImportName) []byte { return passFrame(d, name, true, 0) }
 
-func passFrame(d *dealt, name manifest.ImportName, isFirm bool) []byte {
+func passFrame(d *dealt, name manifest.ImportName, isFirm bool, leastSource duty.Epoch) []byte {
 	msg := blank(sharesync.MessageFormat)
 	if name == (manifest.ImportName{}) {
 		msg.Unused = []tbls.PublicKey{d.PublicKey}
@@ -246,7 +246,7 @@ func passFrame(d *dealt, name manifest.ImportName, isFirm bool) []byte {
 	msg.GenerationCounts = slices.Grow(msg.GenerationCounts, 1)[:1]
 	count := &msg.GenerationCounts[0]
 	count.Key, count.Generations, count.Rank, count.Import = d.PublicKey, 1, 1, name
-	count.FirmPass = isFirm
+	count.FirmPass, count.LeastSource = isFirm, leastSource
 	return sharesync.MessageFormat.Append([]byte{sharesync.Tag}, msg)
 }
 

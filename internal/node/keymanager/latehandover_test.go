@@ -43,14 +43,14 @@ func TestNoVoteAfterALateHandoverSurroundsOneFromBeforeTheCheck(t *testing.T) {
 }
 
 // Member 1 begins to poll only in epoch 17, as after a start. So the vote of epoch 17 may be their own.
-func TestNoVoteSurroundsOneThatACheckHasTakenForOurOwn(t *testing.T) {
+func TestNoCheckPassesOverAVoteThatMayBeOurOwn(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
 		p.op[1].archive, p.op[1].liveIn[17] = true, true
 		p.until(17)
 		p.listenUntil(24, 1)
-		if held := p.op[1].contents().Validators[d.PublicKey].Newest(); !held.Doppelganger.Passed() || held.LeastSource != 16 {
-			p.Errorf("the check is %+v, and the least source %d", held.Doppelganger, held.LeastSource)
+		if held := p.op[1].contents().Validators[d.PublicKey].Newest(); held.Doppelganger.Passed() {
+			p.Errorf("the check is %+v", held.Doppelganger)
 		}
 	})
 }

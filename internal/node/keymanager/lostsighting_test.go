@@ -5,7 +5,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
@@ -62,10 +61,11 @@ func afterALateSighting(t *testing.T, isSeen bool, fourth func(p *pool, before *
 		p.until(19)
 		fourth(p, before)
 		p.restart(1, 2, 3)
-		if p.listenUntil(28, 1, 2, 3); p.op[1].signs(d) && isSeen {
-			p.Error("member 1 signs for a key that was seen live")
-		} else if !p.op[1].signs(d) && !isSeen {
-			p.Error("member 1 does not sign, although all deny a sighting")
+		if p.listenUntil(28, 1, 2, 3); p.op[1].signs(d) {
+			p.Error("member 1 signs for a key that may have been seen live")
+		}
+		if !must(ask(p.call(1), keyapi.Survey, d.PublicKey)).DoppelgangerMissed {
+			p.Error("member 1 does not say that the key must be imported again")
 		}
 	})
 }
@@ -75,7 +75,7 @@ func TestALateSightingCountsWhileItsOnlyWitnessIsDown(t *testing.T) {
 }
 
 // The others are back during epoch 17, so they take its vote for one that may be their own. Member 4 sees it once it has ended.
-func TestADenialCoversNoLaterSighting(t *testing.T) {
+func TestAVoteInTheEpochOfAReturnStopsTheCheck(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
 		for _, m := range p.op {
@@ -84,47 +84,26 @@ func TestADenialCoversNoLaterSighting(t *testing.T) {
 		p.until(17)
 		p.stop(4)
 		if p.listenUntil(28, 1, 2, 3); p.op[1].signs(d) {
-			p.Error("member 1 signs, although member 4 has said nothing since the key was live")
+			p.Error("member 1 signs, although member 4 may have seen the key live")
 		}
 	})
 }
 
-func TestALateVoteIsOurOwnIfEveryMemberDeniesASighting(t *testing.T) {
+func TestALateVoteStopsTheCheckAlthoughNoMemberHasASighting(t *testing.T) {
 	afterALateSighting(t, false, func(*pool, *memdisk.Disk) {})
 }
 
 func TestALateSightingCountsAfterItsOnlyWitnessIsRestored(t *testing.T) {
-	known.Bug(t, "S961", `member 1 signs for a key that was seen live`)
 	afterALateSighting(t, true, func(p *pool, before *memdisk.Disk) { p.op[4].restore(before) })
 }
 
-// Member 4 has seen the key live, and only calls reach it.
-func TestOnlyAnUnlinkedMemberThatSaysItLacksTheKeyDeniesASighting(t *testing.T) {
-	for _, answer := range []string{"its sighting", "a refusal", "none", "that it lacks the key"} {
-		t.Run(answer, func(t *testing.T) {
-			inWorld(t, func(p *pool) {
-				fourth, empty := p.op[4], p.op[4].disk.Clone()
-				d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
-				for _, m := range p.op {
-					m.archive, m.liveIn[17] = true, true
-				}
-				p.stop(1, 2, 3)
-				p.until(16)
-				p.listenUntil(19, 4)
-				fourth.set(func() { fourth.unlinked = true })
-				switch answer {
-				case "a refusal":
-					p.change(func() { clear(fourth.nodes) })
-				case "none":
-					p.stop(4)
-				case "that it lacks the key":
-					fourth.restore(empty)
-				}
-				p.restart(1, 2, 3)
-				if p.listenUntil(28, 1, 2, 3); p.op[1].signs(d) != (answer == "that it lacks the key") {
-					p.Errorf("member 1 signs: %v", p.op[1].signs(d))
-				}
-			})
-		})
-	}
+func TestABackupFromBeforeAnImportsPassIsNotCurrent(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
+		p.listenUntil(13, 1)
+		backedUp := p.op[1].stored().Fingerprint()
+		if p.listenUntil(16, 1); !p.op[1].signs(d) || p.op[1].stored().Fingerprint() == backedUp {
+			p.Errorf("member 1 signs: %v, and its backup is called current", p.op[1].signs(d))
+		}
+	})
 }

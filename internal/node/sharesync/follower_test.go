@@ -234,20 +234,17 @@ func TestKeyThatIsSeenIsRefused(t *testing.T) {
 	r.verdictIn(67, detectedIn(5))
 }
 
-// The committee's first epoch is 7.
+// The committee's first epoch is 7. Such a vote is no sighting, and the check does not pass over it either.
 func TestAVoteInTheEpochOfALateStartMayBeOurOwn(t *testing.T) {
-	for nextIsLive, verdict := range map[bool]struct {
-		slot duty.Slot
-		sharedb.DoppelgangerCheck
-	}{
-		false: {120, sharedb.Passed},
-		true:  {110, detectedIn(10)},
-	} {
+	for _, nextIsLive := range []bool{false, true} {
 		r := underDoppelgangerCheck(t, "active_ongoing")
 		r.restart()
 		r.liveIn[9], r.liveIn[10] = true, nextIsLive
-		r.poll(95, 95)
-		r.verdictIn(verdict.slot, verdict.DoppelgangerCheck)
+		if r.poll(95, 95); nextIsLive {
+			r.verdictIn(110, detectedIn(10))
+		} else {
+			r.noVerdictUntil(200)
+		}
 	}
 }
 

@@ -18,17 +18,22 @@ func TestTheChainShowsAVoteInAMissedEpochOfTheOpening(t *testing.T) {
 }
 
 func TestTheOpeningOfAQueuedValidatorBeginsWithItsDuties(t *testing.T) {
-	for epoch, verdict := range map[duty.Epoch]struct {
-		slot duty.Slot
-		sharedb.DoppelgangerCheck
-	}{
-		13: {201, detectedIn(13)},
-		14: {220, sharedb.Passed}, // that vote may be our own committee's
-	} {
+	for _, epoch := range []duty.Epoch{13, 14} {
 		r := underDoppelgangerCheck(t, "pending_queued")
 		r.restart()
 		r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing", Activation: 12}
-		r.liveIn[epoch], r.slot = true, 200
-		r.verdictIn(verdict.slot, verdict.DoppelgangerCheck)
+		if r.liveIn[epoch], r.slot = true, 200; epoch == 13 {
+			r.verdictIn(201, detectedIn(13))
+		} else {
+			r.noVerdictUntil(260) // that vote may be our own committee's
+		}
+	}
+}
+
+func (r *rig) noVerdictUntil(slot duty.Slot) {
+	r.Helper()
+	r.poll(r.slot, slot)
+	if check := r.validator().Current().Doppelganger; check.State != sharedb.DoppelgangerChecking {
+		r.Errorf("in slot %d the doppelganger check is %+v", slot, check)
 	}
 }

@@ -53,7 +53,7 @@ type generationCount struct {
 	Import manifest.ImportName `codec:"100,import"`
 	// LiveBefore is the epoch after the one in which the sender saw the key live elsewhere, or zero.
 	LiveBefore duty.Epoch `codec:"101,live_before"`
-	// FirmPass says that the verdict respects other members' sightings. One that v0.3.0 has reached does not, until
+	// FirmPass says that the verdict respects other members' sightings. One that v0.3.1 or earlier has reached does not, until
 	// its sender knows that 2f+1 have passed.
 	FirmPass    bool       `codec:"102,firm_pass"`
 	LeastSource duty.Epoch `codec:"103,least_source"` // with a firm pass: the least source that its check needs, or the highest number if that is unknown
@@ -129,11 +129,6 @@ func (y *Syncer) handlePeerEvents(events []peerEvent) (saving time.Duration) {
 			}
 			if count.LiveBefore > 0 {
 				y.Sightings.Note(c, from, about, count.LiveBefore-1)
-			} else if v, known := c.Validators[count.Key]; known && v.IsChecking() {
-				if count.Generations == 0 { // a member that has lost the key cannot name its check
-					about.On = v.Current().CheckName()
-				}
-				y.Sightings.NoteNone(c, from, about, y.Present().Epoch)
 			}
 		}
 	}

@@ -55,8 +55,8 @@ const (
 const AboutBlockedChecks = "The check needs liveness requests, which their beacon nodes refuse. " +
 	"An imported key signs only once f+1 of its members have run the check. " +
 	"Ask those operators to " + beacon.LivenessAdvice + ". No new import is needed. " +
-	"But members that have missed the check's first two epochs need a node that still has those epochs' rewards: " +
-	"without one, import the keys again. After later epochs, they may need every other member's word too."
+	"But members that have missed epochs of the check need a node that still has those epochs' rewards: " +
+	"without one, or if a key has voted in them, import the keys again."
 
 // What the chain says.
 var (
