@@ -123,6 +123,14 @@ func (o *options) awaitNextWorker(ctx context.Context, last *monitor.Client, pat
 	return monitor.Status{}, failure
 }
 
+func startCheckRows(counts []recovery.VerdictCount) (rows []string) {
+	label := "Start check"
+	for _, c := range counts {
+		rows, label = append(rows, fmt.Sprintf("%s\t%s: %s", label, cli.Printable(c.Verdict), cli.Counted(c.Validators, "validator"))), ""
+	}
+	return rows
+}
+
 // describeStamps says what has proven an operator's last start, and what can prove its next.
 func describeStamps(s monitor.Status) string {
 	parts := []string{map[string]string{

@@ -255,6 +255,7 @@ func printOverview(cmd *cobra.Command, v monitor.Overview, url string) {
 	rows = append(rows, reservationsOf(v)...)
 	rows = append(rows, "Datagrams\t"+datagramsOf(v.Links))
 	rows = append(rows, "Restarts\t"+describeStamps(v.Status))
+	rows = append(rows, startCheckRows(v.StartCheck)...)
 	rows = append(rows, "Releases\t"+v.Releases)
 	cli.Table(cmd, append(rows, "More\t"+url))
 

@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/node/monitor"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -33,6 +35,13 @@ func TestTheStatusFailsWhileNothingIsSignedThoughNoMemberFails(t *testing.T) {
 		s.ok(command, "")
 		answers(monitor.Concern{Name: "nothing_signed"})
 		s.fails(command, "not ready: nothing_signed")
+	}
+}
+
+func TestTheStatusPrintsEachVerdictOfTheStartCheck(t *testing.T) {
+	rows := startCheckRows([]recovery.VerdictCount{{Verdict: "awaits 1 of 2 views", Validators: 1}, {Verdict: "passed by the keeper", Validators: 9}})
+	if got := strings.Join(rows, "\n"); got != "Start check\tawaits 1 of 2 views: 1 validator\n\tpassed by the keeper: 9 validators" {
+		t.Errorf("it prints %q", got)
 	}
 }
 

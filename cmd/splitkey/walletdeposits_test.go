@@ -1,9 +1,9 @@
 package main
 
 import (
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"strings"
 	"testing"
-	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The last run cannot be told from that of a snapshot which was put back after it, so it must not call its file new.

@@ -9,6 +9,6 @@ func (g *Guard) ForgetGenerations(keys cluster.Keys) {
 	defer g.mu.Unlock()
 	cluster.DeleteGenerations(g.adopted, keys)
 	cluster.DeleteGenerations(g.lowestSources, keys)
-	cluster.DeleteGenerations(g.beyondDoubt, keys)
-	cluster.DeleteGenerations(g.unlessEnded, keys)
+	cluster.DeleteGenerations(g.peersPlanned, keys)
+	cluster.DeleteGenerations(g.vouches, keys)
 }
