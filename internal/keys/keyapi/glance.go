@@ -61,10 +61,10 @@ func (g *Glimpse) pick(h *Holding) int {
 }
 
 func (h *Holding) looksLike(look Holding) bool {
-	flags := func(h *Holding) [8]bool {
+	flags := func(h *Holding) [9]bool {
 		return [...]bool{
 			len(h.Shares) > 0, h.SigningLimit != nil, h.DoppelgangerChecking, h.DoppelgangerBlocked,
-			h.Fenced, h.Withdrawn, h.Uncleared, h.Unindexed,
+			h.Fenced, h.Withdrawn, h.Uncleared, h.Unindexed, h.Uncarried,
 		}
 	}
 	return flags(h) == flags(&look) && h.NewestFrom == look.NewestFrom && slices.Equal(h.EndedChecks, look.EndedChecks) &&

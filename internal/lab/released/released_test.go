@@ -229,6 +229,11 @@ func (r *revival) useUnmigrated() {
 	if len(summary.Validators) != len(r.Seen.Validators) || len(summary.Log.Witnesses) != 4 || len(summary.Log.Silent) > 0 {
 		r.Errorf("before the migration, the status is %+v", summary)
 	}
+	for _, v := range summary.Validators {
+		if v.Signing > 0 || !v.Seats[0].Uncarried {
+			r.Errorf("before the migration, the status has the seats %+v", v.Seats)
+		}
+	}
 	exits, outcome, err := r.pool.SignExits(r.ctx, []tbls.PublicKey{r.Seen.Validators[0].PublicKey})
 	r.must(err)
 	if r.must(outcome.Err()); len(exits) != 1 {

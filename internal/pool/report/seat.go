@@ -13,6 +13,8 @@ import (
 type Seat struct {
 	StopsAt duty.Epoch // for SeatStopping
 	State   SeatState
+	// Uncarried says, for SeatFenced, that the member awaits the pool's migration.
+	Uncarried bool
 	// Uncleared says, for SeatFenced, that the member awaits its start check.
 	Uncleared bool
 	// Unindexed says, for SeatSigning, that the member knows no index. That is as it should be before the deposit.
@@ -53,7 +55,7 @@ func SeatOf(sharing manifest.Digest, h *keyapi.Holding) Seat {
 	case h.SigningLimit != nil: // after the check, which also holds up shares that have ended and must deal again
 		return Seat{State: SeatStopping, StopsAt: h.SigningLimit.Target}
 	case h.Fenced:
-		return Seat{State: SeatFenced, Uncleared: h.Uncleared}
+		return Seat{State: SeatFenced, Uncleared: h.Uncleared, Uncarried: h.Uncarried}
 	}
 	return Seat{State: SeatSigning, Unindexed: h.Unindexed}
 }

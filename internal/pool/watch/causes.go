@@ -181,6 +181,11 @@ var (
 		fix: "It needs its own execution node, and the same view of the log from 2f other members. So bring back members " +
 			"that are down, and have each run `splitkey doctor`. No vouch of the pool clears a member.",
 	})
+	uncarried = define(kind{
+		cause: "awaits_migration", severity: Warning, effect: blocking, title: "Members await the pool's migration",
+		text: "has read no final migration of the pool, and signs no duty",
+		fix:  "Run `splitkey pool migrate`. If that is final, have each run `splitkey doctor`, which checks its execution node.",
+	})
 	unindexed = define(kind{
 		cause: "no_index", severity: Warning, effect: blocking, title: "Members do not know that validators are active",
 		text: "has not learnt the validator's index from its beacon node", fix: askOwner,
@@ -383,6 +388,8 @@ var seatKinds = map[report.SeatState]*kind{
 // seatKind returns what keeps a member from using its share.
 func (p *place) seatKind() *kind {
 	switch {
+	case p.seat.Uncarried:
+		return uncarried
 	case p.seat.Uncleared:
 		return uncleared
 	case p.needsImport && p.seat.State == report.SeatDoppelgangerChecking:
