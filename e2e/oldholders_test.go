@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -12,7 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
-// The halts are written into the draft. With --accept they would take a partition between the pool and those holders.
+// The draft is made to halt every key, and not only that of the holders.
 func TestScriptAPoolsHoldersOnTheSecondReleaseStopAtAHaltOnceItMigrates(t *testing.T) {
 	tier.Also(t, "migration", "-long-migration")
 	if !*longMigration {
@@ -34,10 +35,12 @@ func TestScriptAPoolsHoldersOnTheSecondReleaseStopAtAHaltOnceItMigrates(t *testi
 	f.follow(prepareStep)
 	f.upgrade("alice", "bob", "carol", "dave")
 
-	if out, err := f.try(thisRelease, "splitkey", "pool", "migrate", "--dir", "tidewell", "--draft", "opening.json"); err == nil {
+	line := "splitkey pool migrate --dir tidewell --gone erin,frank,grace --stopped " + importedKey + " --draft opening.json"
+	if out, err := f.try(thisRelease, strings.Fields(line)...); err == nil {
 		f.Fatalf("it has migrated with no guardian:\n%s", out)
 	}
 	draft := must(mandatefile.Load(f.path("opening.json")))
+	draft.Mandates[0].OpenLane.Halted = nil
 	for position := range f.overview().Validators {
 		draft.Mandates[0].OpenLane.Halted = append(draft.Mandates[0].OpenLane.Halted, uint32(position))
 	}

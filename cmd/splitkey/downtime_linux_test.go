@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/tier"
@@ -96,4 +97,22 @@ func TestAStartIsRefusedOnlyWhereTheUpgradeWouldStopAPool(t *testing.T) {
 			s.fails(start, c.want)
 		})
 	}
+}
+
+func TestAnUpgradeIsRefusedForAKeyThatTheMigrationHasLeftOut(t *testing.T) {
+	tier.RealTime(t)
+	s := besideReleasedWorker(t, "943b0e31+"+released.Fourth)
+	s.write("password", "not for real stake, only for tests")
+	const restart = "restart --dir a --password-file password"
+	s.fails(restart, workerWasAsked)
+	s.must(testpool.Must(operator.OpenShareDB("a", released.Password)).Update(func(c *sharedb.Contents) bool {
+		for key, v := range c.Validators {
+			if !v.Newest().Imported() {
+				c.Change(key, func(v *sharedb.ValidatorShares) { v.Newest().ValidatorID[0]++ })
+			}
+		}
+		return true
+	}))
+	s.fails(restart, "has left out 4 of our keys")
+	s.fails(restart+" --accept-downtime", workerWasAsked)
 }

@@ -1,6 +1,6 @@
 # S1892: a migration that leaves out a stop brings the key back beside its next pool
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). v0.3.0 has it too. Case: left-out-stop-signs-twice.
+**Status.** Fixed in this release's migration. v0.3.0 and v0.3.1 have it. What is left rests on the guardian's word: see the end. Case: left-out-stop-signs-twice.
 
 **Found by** an outside tester.
 
@@ -10,7 +10,22 @@
 
 **The attempt that failed.** We let no opening pass an idle imported key. The marked test then passed. But a healthy pool's imported key landed 0 of 5 votes after its migration, from the folders of both earlier releases, and again after a restore of all members. Only a vouch would end that, and on a restored disk a vouch is not safe. So we took that out.
 
-**Not built.** An idle imported key could repeat its doppelganger check before an opening passes it, or `pool migrate` could doubt one that is live on the chain. Either would narrow this to a next pool that is silent just then. There was no time to build and try that.
-No rule closes it for such a pool on v0.2.0: the restored folders and the chain are then those of a pool that has lain idle.
+**Fix.** Upgraded members sign nothing before the opening, so any vote is now somebody else's. `model/chainlog/loststops.go` has a control for each rule.
 
-**Test.** Expected to fail: `TestAnOpeningThatLacksAStopBringsBackNoKeyThatIsLiveElsewhere`.
+1. `pool migrate` repeats the doppelganger check, for every key that would sign again. It waits for two epochs in a row with no vote. A vote of the epoch in which it starts, or the one before, may be the members' last, and only begins the count again. A later one is a doubt that halts. A node that cannot tell passes nothing. `pool apply` watches again.
+2. No disk and no chain shows the stop of a key that rests. So a pool with imported keys does not migrate until the guardian has named each key that it has stopped, or has said `--stopped none`. Those are halted, unless the log has their stop.
+3. v0.3.1's pool program has neither rule. Upgraded members do not answer it before the opening, so it halts their keys or fails. Its drafts are refused.
+
+| Not chosen | Why |
+|---|---|
+| Each member repeats the check as it carries the share | Not built. A member cannot tell its own committee's votes from another's if it comes late, or upgrades in a pool that v0.3.1 has migrated. It would need its peers' verdicts, and beside a dead member the key would stop, as in [C1882](C1882.md). It would see nothing that rule 1 does not, but for the epochs until finality |
+| Doubt any vote of the last two epochs at once | Each healthy pool would be told to halt all of its keys for good, right after its upgrade |
+| Read the next pool's claim | Only the whole key, or a signature of the members, names a claim, and they sign none before the opening. A client and a pool on v0.2.0 write none |
+| Ask for each imported key's keystore | Its holder has it with or without a stop, so it shows nothing |
+
+**Cost.** One to three epochs more of downtime, as many again for a draft, a beacon node, and one flag.
+
+**What no program can fix.** Take two worlds. In one, the pool's folders lie idle from some epoch on. In the other they run on, stop the key, and are then all restored to that epoch, while the key's next client is down. v0.2.0 wrote no stop to the chain. So every disk, every answer and every block is the same in both, but for votes that the key cast meanwhile. Those would tell, if it has cast any and an archive node has them, but a key that was stopped and has yet to start has cast none. A rule that lets the first world sign lets the second sign too, so only a person who knows of the stop can tell them apart. If the guardian says `none` wrongly, and the next client is silent through the watch and later wakes, the key can be slashed.
+A migration by v0.3.1, with 2f + 1 members on v0.3.1, runs none of this release's code. The changelog sends a restored pool to this release.
+
+**Tests.** `TestAnOpeningThatLacksAStopBringsBackNoKeyThatIsLiveElsewhere`, `TestAStoppedKeyThatRestsIsNotBroughtBack`, `TestAnIdleImportMigratesOnlyByTheGuardiansWord`, `TestAMigrationWaitsOutTheLastVotesAndDoubtsLaterOnes`, `TestNoPoolMigratesByANodeThatTellsNoLiveness`, `TestADraftIsStaleOnceItsKeyVotes` and `TestAnEarlierPoolProgramMigratesNoUpgradedMember`.

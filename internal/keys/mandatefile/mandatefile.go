@@ -45,8 +45,10 @@ type File struct {
 	// DeadEnd comes with a draft of `pool migrate`. The guardian signs it too, and `pool apply` puts it into the epilogue.
 	DeadEnd *poollog.Decided `codec:"110,dead_end"`
 	// Backer comes with a draft that opens moves. It never enters the log, so a thief of the hot key lacks it.
-	Backer  *mandate.Backer `codec:"111,backer"`
-	Unknown codec.Unknown
+	Backer *mandate.Backer `codec:"111,backer"`
+	// StopsAreNamed says of a draft of `pool migrate` that it halts each key which the guardian has stopped. v0.3.1 did not ask.
+	StopsAreNamed bool `codec:"190,stops_are_named"`
+	Unknown       codec.Unknown
 }
 
 // ExitUse has the flags of the command that drafted some exits. With no path, the exits are to be sent.

@@ -45,7 +45,7 @@ func TestADraftOfTheMigrationErasesSharesOnlyBesideTheKeystore(t *testing.T) {
 			return r.vaultOf("erin").Contents().Validators[keys[0]].Held()
 		}
 		r.startAll(released.Operators)
-		file := r.signOffline(migration.Choices{Owned: keys})
+		file := r.signOffline(migration.Choices{NamesAllStops: true, Owned: keys})
 		if shown := testpool.Must(file.StateBefore()); shown == nil || shown.OldEnd != file.Mandates[0].OpenLane.End {
 			r.Error("the draft does not show the guardian which key it erases")
 		}

@@ -300,7 +300,7 @@ func (h *history) migrateAnyhow(cutOff bool) {
 			return dial(ctx, to, key)
 		}
 	}
-	choices := migration.Choices{Gone: slices.Collect(maps.Keys(h.keys))}
+	choices := migration.Choices{NamesAllStops: true, Gone: slices.Collect(maps.Keys(h.keys))}
 	for _, v := range h.Seen.Validators {
 		choices.Accepted = append(choices.Accepted, v.PublicKey)
 	}

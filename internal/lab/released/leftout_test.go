@@ -82,7 +82,6 @@ func TestAnOpeningThatLacksAGeneratedKeyBringsBackNoFormerMembers(t *testing.T) 
 func TestAnOpeningThatLacksAStopBringsBackNoKeyThatIsLiveElsewhere(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	known.Bug(t, "S1892", "the former members vote beside the key's next pool")
 	synctest.Test(t, func(t *testing.T) {
 		runUpgrade(t, 0, func(h *history) {
 			imported, vault := 0, h.vaultOf("alice").Contents()

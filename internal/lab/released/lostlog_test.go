@@ -49,6 +49,7 @@ func TestAfterAMigrationThePoolBringsALostOldLogBack(t *testing.T) {
 		for _, path := range testpool.Must(filepath.Glob(r.Path("*", operator.PoolsDir, "*.log"))) {
 			r.must(os.Remove(path))
 		}
+		time.Sleep(epoch) // for the votes from before the stop to land
 		defer r.startForAWhile(released.Operators...)()
 		if votes := r.votesIn(4); votes[0] > 0 {
 			r.Errorf("with no old log, a key has landed %d votes", votes[0])
@@ -66,7 +67,7 @@ func TestAfterAMigrationANewFolderNeedsNoFounder(t *testing.T) {
 		r.startAll([]string{"erin"})
 		stop := r.startForAWhile(released.Operators[:4]...)
 		time.Sleep(2 * epoch)
-		file := r.signOffline(migration.Choices{})
+		file := r.signOffline(migration.Choices{NamesAllStops: true})
 		r.must(r.pool.ApplyOpening(r.ctx, file, nil))
 		time.Sleep(4 * epoch)
 		stop()

@@ -246,7 +246,7 @@ func (r *revival) migrate(owned ...tbls.PublicKey) { r.migrateTo(2, owned) } // 
 
 func (r *revival) migrateTo(want uint64, owned []tbls.PublicKey) {
 	for range 2 {
-		r.must(r.pool.Migrate(r.ctx, migration.Choices{Owned: owned}, vault.Light, func(*migration.OldLog) {}))
+		r.must(r.pool.Migrate(r.ctx, migration.Choices{NamesAllStops: true, Owned: owned}, vault.Light, func(*migration.OldLog) {}))
 	}
 	if records := r.pool.State().Records; records != want || !r.pool.FinalState().Opened {
 		r.Errorf("the migration has taken %d records", records)

@@ -17,7 +17,7 @@ import (
 )
 
 func (r *revival) tryToMigrate() error {
-	return r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {})
+	return r.pool.Migrate(r.ctx, migration.Choices{NamesAllStops: true}, vault.Light, func(*migration.OldLog) {})
 }
 
 // draftMigration opens the pool anew with no guardian, and returns its draft with the guardian's signature.

@@ -66,7 +66,7 @@ func migrateTwice(t *testing.T, meanwhile func(*revival)) {
 			r.startOperator(name)
 		}
 		time.Sleep(2 * epoch)
-		if err := r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {}); !errors.Is(err, poolstate.ErrLaneUsed) {
+		if err := r.pool.Migrate(r.ctx, migration.Choices{NamesAllStops: true}, vault.Light, func(*migration.OldLog) {}); !errors.Is(err, poolstate.ErrLaneUsed) {
 			r.Errorf("the second migration gives %v", err)
 		}
 		time.Sleep(6 * epoch)

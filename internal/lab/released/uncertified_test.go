@@ -43,7 +43,7 @@ func TestANewKeyThatTheMigrationCaughtUnfinishedIsGivenUp(t *testing.T) {
 			}))
 		}
 		r.startAll(released.Operators)
-		r.must(r.pool.Migrate(r.ctx, migration.Choices{Accepted: []tbls.PublicKey{sharing.PublicKey}}, vault.Light, func(*migration.OldLog) {}))
+		r.must(r.pool.Migrate(r.ctx, migration.Choices{NamesAllStops: true, Accepted: []tbls.PublicKey{sharing.PublicKey}}, vault.Light, func(*migration.OldLog) {}))
 
 		r.must(testpool.Must(r.pool.Create(r.ctx)).Err())
 		if count := testpool.Must(r.pool.Discard(r.ctx)); count != 1 || !r.pool.State().Validator(sharing.ValidatorID).GivenUp {

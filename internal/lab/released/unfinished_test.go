@@ -57,11 +57,11 @@ func TestAMigrationErasesNoSharesWithoutTheKeystore(t *testing.T) {
 	revive(t, "943b0e31", func(r *revival) {
 		keys := []tbls.PublicKey{r.leaveUnfinished(true).PublicKey}
 		r.startAll(released.Operators)
-		err := r.pool.Migrate(r.ctx, migration.Choices{}, vault.Light, func(*migration.OldLog) {})
+		err := r.pool.Migrate(r.ctx, migration.Choices{NamesAllStops: true}, vault.Light, func(*migration.OldLog) {})
 		if err == nil || !strings.Contains(err.Error(), "--finish-stop") {
 			r.Errorf("it does not ask for the keystore: %v", err)
 		}
-		r.must(r.pool.Migrate(r.ctx, migration.Choices{Accepted: keys}, vault.Light, func(*migration.OldLog) {}))
+		r.must(r.pool.Migrate(r.ctx, migration.Choices{NamesAllStops: true, Accepted: keys}, vault.Light, func(*migration.OldLog) {}))
 		time.Sleep(8 * epoch)
 		for _, name := range []string{"alice", "bob", "carol", "erin"} {
 			if !r.vaultOf(name).Contents().Validators[keys[0]].Held() {
@@ -80,7 +80,7 @@ func TestACertificateThatTurnsUpAfterTheDraftStillCounts(t *testing.T) {
 		next := r.leaveUnfinished(false)
 		erin := r.certifyAt("erin", next)
 		r.startAll(released.Operators[:4])
-		r.must(r.pool.Migrate(r.ctx, migration.Choices{Gone: []cluster.OperatorID{erin}}, vault.Light, func(*migration.OldLog) {
+		r.must(r.pool.Migrate(r.ctx, migration.Choices{NamesAllStops: true, Gone: []cluster.OperatorID{erin}}, vault.Light, func(*migration.OldLog) {
 			r.startOperator("erin")
 			time.Sleep(10 * epoch)
 		}))

@@ -27,38 +27,31 @@ type Dial func(ctx context.Context, to manifest.OperatorRecord, key ed25519.Priv
 // We call under our identity, which no stranger can crowd out. An operator refuses that if its log does not list us yet.
 // We then call with the reader key.
 func (k *Keeper) Call(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error) {
-	conn, _, err := k.call(ctx, pool, to)
-	return conn, err
-}
-
-func (k *Keeper) call(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, keyapi.Welcome, error) {
 	if k.Dial == nil {
-		return nil, keyapi.Welcome{}, errors.New("we can call nobody")
+		return nil, errors.New("we can call nobody")
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTime)
 	defer cancel()
-	conn, welcome, err := k.callWith(ctx, pool, to, k.Identity)
+	conn, err := k.callWith(ctx, pool, to, k.Identity)
 	if err == nil || ctx.Err() != nil {
-		return conn, welcome, err
+		return conn, err
 	}
 	return k.callWith(ctx, pool, to, manifest.ReaderKey(pool))
 }
 
-func (k *Keeper) callWith(
-	ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord, key ed25519.PrivateKey,
-) (_ *keyapi.Conn, none keyapi.Welcome, _ error) {
+func (k *Keeper) callWith(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
 	raw, err := k.Dial(ctx, to, key)
 	if err != nil {
-		return nil, none, err
+		return nil, err
 	}
 	conn := &keyapi.Conn{Conn: k.OnCall(raw, to.ID)}
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	welcome, err := keyapi.Greet.AskOne(conn, keyapi.Greeting{Version: keyapi.Version, Pool: pool}, CallTime)
 	if err = cmp.Or(err, welcome.Err()); !keep() || err != nil {
 		_ = conn.Close()
-		return nil, none, cmp.Or(ctx.Err(), err)
+		return nil, cmp.Or(ctx.Err(), err)
 	}
-	return conn, welcome.Answer, nil
+	return conn, nil
 }
 
 // Accept returns our end of a client's call. The caller has checked that the other end holds the key.

@@ -65,6 +65,25 @@ func CheckDowntime(dir string) error {
 		"To upgrade all the same, or if this disk is from before the migration, give --accept-downtime", strings.Join(names, ", "))
 }
 
+// checkNoShareStops adds to CheckDowntime what only an open vault shows: keys that a migration has left out.
+func (o *operator) checkNoShareStops() error {
+	if o.shareDB == nil || !isOfEarlierRelease(o.dir) {
+		return nil
+	}
+	contents := o.shareDB.Contents().Clone()
+	logs := logkeeper.StoredLogs(filepath.Join(o.dir, PoolsDir), o.record.Identity, o.record.ChainSpec().GenesisTime)
+	for _, log := range logs {
+		contents.Carry(log.Final)
+	}
+	for pool, count := range contents.Uncarried() {
+		if log, isStored := logs[pool]; isStored && log.Final.Opened {
+			return fmt.Errorf("the migration of %q has left out %d of our keys, for which this release would never sign. "+
+				"Have their owners withdraw them first, or give --accept-downtime", log.Final.Definition.Name, count)
+		}
+	}
+	return nil
+}
+
 type storedPool struct {
 	manifest.PoolDefinition
 	path string

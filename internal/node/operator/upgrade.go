@@ -34,6 +34,9 @@ func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock,
 	if err := cmp.Or(checkFolder(dir), checkNoLogIsOrphaned(dir), config.TryPorts(o.seams.Sockets, dir, held...)); err != nil {
 		return err
 	}
+	if err := o.checkNoShareStops(); err != nil {
+		return err
+	}
 	if found.LostDefinitions > running.LostDefinitions { // a worker that counts them checks them too, and v0.3.1 does neither
 		return errLostDefinition
 	}

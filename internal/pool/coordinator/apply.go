@@ -59,7 +59,7 @@ func (c *command) enactRest(signed *mandatefile.File) error {
 			return fmt.Errorf("%w; nothing was changed", err)
 		}
 	}
-	if err := c.checkDraftedOpening(file.Mandates); err != nil || len(file.Mandates) == 0 {
+	if err := c.checkDraftedOpening(file); err != nil || len(file.Mandates) == 0 {
 		return err
 	}
 	return c.enact(&file)

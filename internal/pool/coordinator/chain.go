@@ -22,6 +22,7 @@ type Beacon interface {
 	HeadSlot() duty.Slot // as CurrentSlot has found it
 	Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
+	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)
 	Accounts(context.Context, []duty.ValidatorIndex, ...beacon.ValidatorStatus) ([]beacon.Account, error)
 	Withdrawn(context.Context, []tbls.PublicKey) ([]tbls.PublicKey, error)
 	SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error)

@@ -131,9 +131,12 @@ func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vaul
 		return err
 	}
 	old = c.oldLog
+	if err := old.CheckTakeovers(p.folder.Path(), p.guardianFiles); err != nil {
+		return err
+	}
 	c.Progress("asking the members", 0, 1)
-	order, err := old.Opening(ctx, p.folder.Store, c.State().EpochAt(time.Now()), choices)
-	if err := cmp.Or(old.CheckTakeovers(p.folder.Path(), p.guardianFiles), err); err != nil {
+	order, err := old.Opening(ctx, p.folder.Store, c.State().EpochAt(time.Now()), choices, c.votingKeys)
+	if err != nil {
 		return err
 	}
 	if err := old.CheckStops(order, choices.Owned, c.Payment.ExportTo != ""); err != nil {
@@ -176,7 +179,7 @@ func (c *command) orderWithEpilogue(order mandate.Order, old *migration.OldLog) 
 	}
 	err := c.order(just(order))
 	if unsigned, isUnsigned := errors.AsType[*UnsignedError](err); isUnsigned {
-		unsigned.File.DeadEnd = deadEnd
+		unsigned.File.DeadEnd, unsigned.File.StopsAreNamed = deadEnd, order.OpenLane != nil
 	}
 	if err != nil {
 		return err
@@ -224,15 +227,21 @@ func (p *Pool) ApplyOpening(ctx context.Context, signed *mandatefile.File, owned
 }
 
 // checkDraftedOpening holds an opening that was signed elsewhere to what is known today.
-func (c *command) checkDraftedOpening(mandates []mandate.Mandate) error {
-	for _, m := range mandates {
-		if old := c.Unmigrated(); m.OpenLane != nil && old != nil {
-			if err := cmp.Or(
-				old.CheckDraft(c.ctx, c.folder.Store, m.OpenLane),
-				old.CheckStops(m.OpenLane, c.options.owned, c.Payment.ExportTo != ""),
-			); err != nil {
-				return err
-			}
+func (c *command) checkDraftedOpening(file mandatefile.File) error {
+	for _, m := range file.Mandates {
+		old := c.Unmigrated()
+		if m.OpenLane == nil || old == nil {
+			continue
+		}
+		if !file.StopsAreNamed {
+			return fmt.Errorf("%w: an earlier release has made it, which could bring a stopped key back. Run `splitkey pool migrate` again",
+				migration.ErrStaleDraft)
+		}
+		if err := old.CheckStops(m.OpenLane, c.options.owned, c.Payment.ExportTo != ""); err != nil {
+			return err
+		}
+		if err := old.CheckDraft(c.ctx, c.folder.Store, m.OpenLane, c.votingKeys); err != nil {
+			return err
 		}
 	}
 	return nil

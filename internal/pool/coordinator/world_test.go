@@ -269,3 +269,7 @@ func (*world) PQRegistrations(context.Context) ([]beacon.PQRegistration, error) 
 func (*world) SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error) {
 	return nil, nil
 }
+
+func (*world) Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
+	return nil, nil
+}

@@ -17,14 +17,14 @@ import (
 // ErrStaleDraft says that an opening no longer fits what the operators show.
 var ErrStaleDraft = errors.New("nothing was changed, since this draft of the migration is out of date")
 
-// CheckDraft fails if the log has gone on since an opening's draft, or if somebody now shows that others may hold a key
-// which it does not halt.
-func (l *OldLog) CheckDraft(ctx context.Context, s *store.Store, order *mandate.OpenLane) error {
+// CheckDraft fails if the log has gone on since an opening's draft, or if somebody or the chain now shows that others may
+// hold a key which it does not halt.
+func (l *OldLog) CheckDraft(ctx context.Context, s *store.Store, order *mandate.OpenLane, watch Watch) error {
 	const again = "Run `splitkey pool migrate` again"
 	if order.End != l.State.Entry {
 		return fmt.Errorf("%w: the witnesses' log ends in another entry. %s", ErrStaleDraft, again)
 	}
-	ofMembers, unasked := l.memberDoubts(ctx, s, new(mandate.OpenLane), nil)
+	ofMembers, resuming, unasked := l.memberDoubts(ctx, s, new(mandate.OpenLane), nil)
 	dropped, unread := l.readDropped(ctx, s)
 	if err := cmp.Or(unasked, unread, ctx.Err()); err != nil {
 		return err
@@ -33,12 +33,19 @@ func (l *OldLog) CheckDraft(ctx context.Context, s *store.Store, order *mandate.
 	for _, v := range l.State.Validators {
 		signsOn[v.PublicKey] = len(v.Generations) > 0 && !slices.Contains(order.Halted, uint32(v.Position))
 	}
-	for _, d := range slices.Concat(ofMembers, dropped.doubts, l.lockDoubts()) {
-		if d.Halts && !d.isSilence && signsOn[d.Key] {
-			return fmt.Errorf("%w. Others may hold %v: %s. %s", ErrStaleDraft, d.Key, d.Why, again)
+	check := func(doubts []Doubt) error {
+		for _, d := range doubts {
+			if d.Halts && !d.isSilence && signsOn[d.Key] {
+				return fmt.Errorf("%w. Others may hold %v: %s. %s", ErrStaleDraft, d.Key, d.Why, again)
+			}
 		}
+		return nil
 	}
-	return nil
+	if err := check(slices.Concat(ofMembers, dropped.doubts, l.lockDoubts())); err != nil {
+		return err
+	}
+	ofVotes, err := liveDoubts(slices.DeleteFunc(resuming, func(key tbls.PublicKey) bool { return !signsOn[key] }), watch)
+	return cmp.Or(err, check(ofVotes))
 }
 
 // CheckStops fails if an opening would erase the shares of a key whose keystore is not at hand as it is sent.

@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
+)
+
+// longestWatch is after how many epochs a watch gives up. One takes three, if the beacon node can tell of each.
+const longestWatch = 6
+
+// votingKeys is a migration.Watch, and the doppelganger check of keys that have lain idle.
+// A vote of the present epoch or an earlier one may be from before its members upgraded, and only begins the count again.
+func (c *command) votingKeys(keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
+	now, err := c.now(c.ctx)
+	if err != nil {
+		return nil, err
+	}
+	active, err := c.activeKeys(keys)
+	if err != nil || len(active) == 0 {
+		return nil, err
+	}
+	indices, began := slices.Sorted(maps.Keys(active)), now.EpochOf(now.Slot)
+	voting := map[tbls.PublicKey]bool{}
+	var from, until duty.Epoch // the epochs in a row of which the node has told
+	var untold error
+	for {
+		slot, _ := now.SlotAt(time.Now())
+		last := max(now.EpochOf(slot), 1) - 1
+		if last >= began+longestWatch {
+			return nil, fmt.Errorf("nothing was changed, since no beacon node has told for two epochs in a row whether the keys vote: %w",
+				cmp.Or(untold, errNoLaterBlocks))
+		}
+		c.Progress("watching the chain for votes", int(until-from), sharedb.DoppelgangerEpochs)
+		live, err := c.Beacon.Liveness(c.ctx, last, indices) // in each slot, since a vote can reach the chain late
+		if untold = cmp.Or(err, untold); len(live) == len(indices) {
+			if last > until {
+				from = last
+			}
+			until = last + 1
+		}
+		for index, isLive := range live {
+			if isLive && last <= began {
+				from, until = last+1, last+1
+			} else if isLive {
+				voting[active[index]] = true
+			}
+		}
+		if until-from >= sharedb.DoppelgangerEpochs {
+			return slices.SortedFunc(maps.Keys(voting), tbls.PublicKey.Compare), nil
+		}
+		if !wait.Sleep(c.ctx, now.SlotLength) {
+			return nil, c.ctx.Err()
+		}
+	}
+}
+
+var errNoLaterBlocks = errors.New("it lacks the latest blocks, so see that it has peers")
+
+// activeKeys returns those of some keys that have duties, by index.
+func (c *command) activeKeys(keys []tbls.PublicKey) (map[duty.ValidatorIndex]tbls.PublicKey, error) {
+	states, err := c.OnChain(c.ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	active := map[duty.ValidatorIndex]tbls.PublicKey{}
+	for key, state := range states {
+		if state.Status.Active() {
+			active[state.Index] = key
+		}
+	}
+	return active, c.checkHeadIsRecent(c.ctx)
+}

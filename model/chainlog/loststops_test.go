@@ -1,0 +1,13 @@
+package chainlog
+
+import "testing"
+
+func TestAMigrationWhoseLogLacksAStop(t *testing.T) {
+	expectAll(t, idleKeySigns, map[lostStops]string{
+		{assumesNoStop: true}:  stopLasts,
+		{takesOldDraft: true}:  stopLasts,
+		{answersOldPool: true}: stopLasts,
+		{ignoresVotes: true}:   notBesideLive,
+		{draftUnwatched: true}: notBesideLive,
+	})
+}
