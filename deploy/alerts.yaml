@@ -13,6 +13,10 @@ groups:
         expr: splitkey_self_twin_reporters > 0
         labels: {severity: page}
         annotations: {summary: "Peers see two processes with our identity. Stop one of them now."}
+      - alert: SplitkeySlashed
+        expr: splitkey_warning{warning="slashed"} == 1
+        labels: {severity: page}
+        annotations: {summary: "A validator that we serve is slashed. splitkey status names it. Tell the pool at once."}
       - alert: SplitkeyNotReady
         expr: max without (problem) (splitkey_problem{problem!="validators_stopped"}) == 1
         for: 15m
@@ -119,7 +123,7 @@ groups:
       # This rule takes every warning that has no rule of its own, so a new warning needs no edit here.
       - alert: SplitkeyNeedsALook
         expr: >-
-          splitkey_warning{warning!~"fork_ahead|peer_clocks|late_events|node_.*|slow_node_clock|brink|peers_failing|duty_missed|peer_runs_twice|lacking_shares|needs_backup|pool_log_unread|execution_behind"} == 1
+          splitkey_warning{warning!~"slashed|fork_ahead|peer_clocks|late_events|node_.*|slow_node_clock|brink|peers_failing|duty_missed|peer_runs_twice|lacking_shares|needs_backup|pool_log_unread|execution_behind"} == 1
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "The warning {{ $labels.warning }} has lasted. splitkey status has the fix."}

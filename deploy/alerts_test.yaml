@@ -214,3 +214,10 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "This build does not sign for the fork of 1970-01-02 00:10:00 +0000 UTC. Upgrade splitkey now."}
+
+  - name: a slashing pages at once, and makes no ticket besides
+    interval: 1m
+    input_series: [{series: 'splitkey_warning{warning="slashed"}', values: 1x40}]
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname, severity) (ALERTS{alertstate="firing"})', eval_time: 0m, exp_samples: &slashed [{labels: '{alertname="SplitkeySlashed",severity="page"}', value: 1}]}
+      - {expr: *firing, eval_time: 40m, exp_samples: *slashed}

@@ -113,10 +113,10 @@ var poolCases = []struct {
 	}},
 	{"not deposited", "", func(w *watched) {
 		key := w.importKey().PublicKey()
-		w.expect(sight{watch.VerdictBad, "1 stopped, 8 safe", "8 active, 1 not_deposited", "doppelganger_check",
-			[]string{"not deposited"}})
+		w.expect(sight{watch.VerdictLook, "8 safe, 1 new", "8 active, 1 not_deposited", "import_not_on_chain",
+			[]string{"the chain has no account or deposit for"}})
 		must(w.Lab.Add(w.T.Context(), []tbls.PublicKey{key}))
-		w.expect(sight{watch.VerdictBad, "1 stopped, 8 safe", "8 active, 1 pending", "doppelganger_check", nil})
+		w.expect(sight{watch.VerdictWell, "8 safe, 1 new", "8 active, 1 pending", "", []string{"still running the doppelganger check"}})
 	}},
 	{"exited", "", func(w *watched) {
 		w.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {

@@ -113,7 +113,7 @@ func TestPoolPageShowsEachCase(t *testing.T) {
 			b.see("#verdict."+tone, report.Headline)
 			b.eval(`document.querySelector("#findings .more")?.click()`)
 			b.see("#findings", want.says...)
-			words := strings.NewReplacer("stopped", "cannot sign", "brink", "one failure from stopping", "1 ended", "",
+			words := strings.NewReplacer("stopped", "cannot sign", "brink", "one failure from stopping", "1 ended", "", "1 new", "1 not yet needed",
 				"unknown", "status unknown", "_", " ", "pending", "waiting to start")
 			b.see("#filters", strings.Split(words.Replace(want.signing+", "+want.status), ", ")...)
 			b.inspect()

@@ -287,7 +287,11 @@ func proposalsOf(p tracker.Proposals) string {
 	if p.Included+p.Missed > 0 {
 		text = fmt.Sprintf("%d in the chain, %d missed", p.Included, p.Missed)
 	}
-	return text + unjudged(p.Unjudged)
+	text += unjudged(p.Unjudged)
+	if p.UnseenSlots > 0 {
+		text += fmt.Sprintf("; the proposers of %s are not known", cli.Counted(p.UnseenSlots, "slot"))
+	}
+	return text
 }
 
 func sourcesOf(totals map[duty.PayloadSource]tracker.SourceTotal) (text string) {
@@ -320,6 +324,7 @@ func riskOf(v monitor.Overview) string {
 	add(v.Risk.StoppedHere, "stopped here (we cannot see whether the other members sign)")
 	add(v.Risk.Brink, "one failure from stopping")
 	add(v.Fenced, "fenced")
+	add(v.Ended, "exited or slashed")
 	if len(counts) == 0 {
 		return fmt.Sprint(v.Validators)
 	}

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
@@ -224,7 +223,7 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 	r.client.statuses.Store(&statuses)
 	for status, indices := range changed {
 		slices.Sort(indices)
-		if strings.HasSuffix(string(status), "_slashed") {
+		if status.Slashed() {
 			r.notice(ctx, slog.LevelError,
 				"validators %v have been SLASHED. Find out whether their keys are in use elsewhere", indices)
 		} else {
@@ -236,12 +235,15 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 
 // HasExited reports whether a followed validator had left the active set, as of the last review.
 func (c *Client) HasExited(index duty.ValidatorIndex) bool {
-	statuses := c.statuses.Load()
-	if statuses == nil {
-		return false
+	return c.Statuses()[index].Exited()
+}
+
+// Statuses has those of the followed validators that were not simply active at the last review. The caller does not change it.
+func (c *Client) Statuses() map[duty.ValidatorIndex]ValidatorStatus {
+	if statuses := c.statuses.Load(); statuses != nil {
+		return *statuses
 	}
-	status := (*statuses)[index]
-	return status.Leaving() && !status.Active()
+	return nil
 }
 
 func (f *follower) notice(ctx context.Context, level slog.Level, format string, args ...any) {

@@ -29,6 +29,12 @@ func (s ValidatorStatus) Leaving() bool {
 // Active reports whether the validator has duties. One that is exiting or slashed still does.
 func (s ValidatorStatus) Active() bool { return strings.HasPrefix(string(s), "active") }
 
+// Exited reports whether the validator has left the active set.
+func (s ValidatorStatus) Exited() bool { return s.Leaving() && !s.Active() }
+
+// Slashed reports whether the validator is slashed, and its stake is not yet free.
+func (s ValidatorStatus) Slashed() bool { return strings.HasSuffix(string(s), "_slashed") }
+
 // Staked reports whether the validator has, or has had, a full stake.
 func (s ValidatorStatus) Staked() bool { return s != "" && s != "pending_initialized" }
 

@@ -106,6 +106,22 @@ func TestInDrawnOutagesThePoolsViewsAgreeWithTheChain(t *testing.T) {
 
 func (s sighting) isDead(id cluster.OperatorID) bool { return slices.Contains(s.dead, uint32(id)) }
 
+// witnessedDead counts a validator's dead members that sit with more than f living ones in some committee.
+func (s sighting) witnessedDead(r *watch.Report, v watch.Validator) (count int) {
+	isDead := func(m watch.Member) bool { return s.isDead(m.ID) }
+	for _, member := range v.Members {
+		witnesses := func(other watch.Validator) bool {
+			living := slices.DeleteFunc(slices.Clone(other.Members), isDead)
+			return len(living) > cluster.Tolerated(len(other.Members)) &&
+				slices.ContainsFunc(other.Members, func(m watch.Member) bool { return m.ID == member.ID })
+		}
+		if isDead(member) && slices.ContainsFunc(r.Validators, witnesses) {
+			count++
+		}
+	}
+	return count
+}
+
 func (s sighting) check(n *virtual.Network) {
 	books := must(n.Lab.Books(n.T.Context(), s.epoch, s.epoch)).Validators
 	for name, r := range s.views {
@@ -127,7 +143,7 @@ func (s sighting) check(n *virtual.Network) {
 			}
 			want := watch.Safe
 			switch {
-			case living <= f: // too few to witness that the others are down, and not just cut off from the pool
+			case living <= f && s.witnessedDead(r, v) <= f: // the others may be just cut off from the pool
 				want = watch.Unknown
 			case books[*v.Index].Attestations.Landed == 0:
 				want = watch.Stopped

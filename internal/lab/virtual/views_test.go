@@ -60,6 +60,7 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"no_liveness":    "it takes an imported keystore",
 	"nothing_signed": "it takes epochs, and other concerns come and go beside it; see TestAnOperatorThatLandsNothingIsNotReady",
 	"handover_open":  "it takes a switch of four epochs; handover_test.go has it",
+	"slashed":        "the chain is asked only every 32 slots; see TestAnOperatorNamesASlashedValidatorAndCountsNoneThatHasLeft",
 	"upgrade_due":    "it takes a build of the next release",
 	"index_unknown":  "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
 

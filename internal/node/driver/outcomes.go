@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -14,6 +15,17 @@ func (d *Driver) Outcomes() *tracker.Tracker {
 		return tracker.New(d.cfg.Self, nil)
 	}
 	return d.duties
+}
+
+func (d *Driver) slotNow() duty.Slot {
+	slot, _ := d.chain.SlotAt(d.platform.Wall())
+	return slot
+}
+
+// noteProposers leaves out the validators that another committee has in that epoch. It may be called anywhere.
+func (d *Driver) noteProposers(epoch duty.Epoch, named []duty.Duty) {
+	isOthers := func(p duty.Duty) bool { return d.InService().During(p.Validator, epoch) == nil }
+	d.duties.ProposersNamed(epoch, slices.DeleteFunc(slices.Clone(named), isOthers), d.slotNow())
 }
 
 // manyMisses is how many duties must fail at once for a sign of overload.

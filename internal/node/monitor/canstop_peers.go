@@ -166,7 +166,7 @@ func (r *review) findReliance(upcoming engine.Upcoming, absence time.Duration) r
 	last, _ := r.Chain.SlotAt(r.Now.Add(absence))
 	for _, v := range r.Cluster.Validators() {
 		first := max(r.epoch(), v.LowWatermark.Target)
-		if first > r.Chain.EpochOf(last+1) || r.Cluster.During(v.Index, first) != v {
+		if first > r.Chain.EpochOf(last+1) || r.Cluster.During(v.Index, first) != v || r.statuses[v.Index].Exited() {
 			continue // these shares sign nothing while we are away
 		}
 		gone, failing, leaving, unproven := r.weighMembers(v, peers)

@@ -78,6 +78,8 @@ var catalogue = []check{
 	// collected, and no other problem says why. It ends with the next one that goes through.
 	{name: "nothing_signed", severity: problem, find: nothingSigned},
 
+	// The chain shows some of our validators as slashed. We look every 32 slots. It lasts until their stake is free.
+	{name: "slashed", severity: warning, find: slashed},
 	// Some validators have reached their signing limit here, and we have no certificate of their next generation. They may
 	// have stopped: ask the pool to run `pool resume`.
 	{name: "handover_open", severity: warning, find: handoverOpen},

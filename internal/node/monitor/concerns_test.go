@@ -96,6 +96,7 @@ var snapshotFaults = []snapshotFault{
 	{"!no_beacon_node node_unusable", 8, func(f *fixed) { f.Beacons[0].Problem = "syncing" }},
 	{"!no_beacon_node", 8, func(f *fixed) { f.NodesSilent = true }},
 	{"!no_beacon_node", 8, func(f *fixed) { f.Beacons[0].Head, f.Tracker = 37, tracker.New(1, f.Chain) }},
+	{"slashed", 0, func(f *fixed) { f.NoteStatuses(map[duty.ValidatorIndex]beacon.ValidatorStatus{0: "exited_slashed"}) }},
 	{"!old_head", 0, func(f *fixed) { f.Beacons[0].Head = 37 }},
 	{"lacking_shares", 0, func(f *fixed) { f.ForgottenPools = make([]manifest.Digest, 1) }},
 	{"", 0, func(f *fixed) { f.Beacons[0].Head = 38 }},

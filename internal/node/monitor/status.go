@@ -24,6 +24,10 @@ import (
 type Status struct {
 	Operator cluster.OperatorID `json:"operator"`
 	sharedb.Count
+	Ended int `json:"validators_ended"` // of those, how many have exited or been slashed
+	// Slashed has the indices of those that are slashed, until their stake is free.
+	Slashed []duty.ValidatorIndex `json:"validators_slashed,omitempty"`
+
 	Running   bool            `json:"running"` // it knows its chain, and the engine runs
 	Verdict   string          `json:"verdict"` // "ready" only with no problem and no warning
 	Ready     bool            `json:"ready"`   // it has no problem; /readyz says the same

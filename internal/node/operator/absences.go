@@ -34,6 +34,8 @@ func (o *operator) fellows() map[cluster.OperatorID]bool {
 }
 
 func (o *operator) takeProfile(from cluster.OperatorID, frame []byte) {
-	o.profiles.Frame(from, frame)
+	if recovered := o.profiles.Frame(from, frame); recovered {
+		o.driver.Outcomes().Returned(from)
+	}
 	o.absences.HeardProfile(from)
 }

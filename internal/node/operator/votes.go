@@ -23,6 +23,7 @@ func (o *operator) judgeByChain(ctx context.Context, chain *duty.Chain) {
 		}
 		slot, _ = chain.SlotAt(o.Now())
 		outcomes := o.driver.Outcomes()
+		outcomes.CloseEpochs(slot, len(o.driver.InService().Validators()) > 0 && !o.driver.State().ClockWrong)
 		first, wanted := outcomes.WantsChain(slot)
 		if !wanted {
 			continue

@@ -31,6 +31,8 @@ type Proposals struct {
 	Included int `json:"included"`
 	Missed   int `json:"missed"`   // the chain has no block of theirs in their slot
 	Unjudged int `json:"unjudged"` // as for votes, or a reorg gave the slot to another proposer
+	// UnseenSlots are those whose proposers no beacon node has named. Any of them may have been owed, and missed.
+	UnseenSlots int `json:"unseen_slots"`
 }
 
 // pending is what waits for the chain's verdict.

@@ -20,6 +20,7 @@ type setback struct {
 	seen  duty.Epoch // of the committee's last attestation, which in a rebuff need not be one that we collected
 	pool  [32]byte
 	peers []cluster.OperatorID
+	away  []cluster.OperatorID // those of them that were absent or late in the last miss
 }
 
 // setbacks has those of one kind, by pool and members.
@@ -38,14 +39,17 @@ func (t *Tracker) noteSetbacks(e *entry) {
 	if !e.attests() || !e.missed() && len(t.disputes)+len(t.droughts)+len(t.rebuffs) == 0 {
 		return
 	}
-	var peers []cluster.OperatorID
+	var peers, away []cluster.OperatorID
 	for _, member := range e.Trace.Members {
 		if member.ID != t.self {
 			peers = append(peers, member.ID)
 		}
+		if conduct := e.conduct(member); conduct == Absent || conduct == Late {
+			away = append(away, member.ID)
+		}
 	}
 	key, epoch := fmt.Sprint(e.Pool, peers), t.chain.EpochOf(e.Duty.Slot)
-	miss := setback{streak{first: epoch, last: epoch}, epoch, e.Pool, peers}
+	miss := setback{streak{first: epoch, last: epoch}, epoch, e.Pool, peers, away}
 	switch {
 	case e.reason == NoAgreement:
 		t.disputes.extend(key, miss)
@@ -66,6 +70,30 @@ func (t *Tracker) noteSetbacks(e *entry) {
 		rebuff.seen = epoch
 		t.rebuffs[key] = rebuff
 	}
+}
+
+// Returned notes that a peer is back: it answers again, or says again that it is sound. That ends each drought whose last
+// miss it was away for. Such a drought says nothing of the committee as it is now, whose next duty may be an epoch off.
+func (t *Tracker) Returned(peer cluster.OperatorID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.droughts.forgetWithout(peer)
+}
+
+// Unlinked takes the peers that have no link that answers, sorted. One that has left the list has Returned.
+func (t *Tracker) Unlinked(peers []cluster.OperatorID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, peer := range t.unlinked {
+		if _, still := slices.BinarySearch(peers, peer); !still {
+			t.droughts.forgetWithout(peer)
+		}
+	}
+	t.unlinked = peers
+}
+
+func (all setbacks) forgetWithout(peer cluster.OperatorID) {
+	maps.DeleteFunc(all, func(_ string, s setback) bool { return slices.Contains(s.away, peer) })
 }
 
 func (all setbacks) extend(key string, miss setback) {

@@ -136,8 +136,9 @@ func (e *entry) whyUnsigned() Reason {
 func (e *entry) cutoff() time.Duration { return e.due - (e.due-e.opens)/4 }
 
 // tookPart is false without a leaf or a key, since we then wait for nobody.
+// It is also false for an attestation that we began only at its end, as when our node came back: the others spoke before that.
 func (e *entry) tookPart() bool {
-	if e.reason == NoLeaf || e.reason == NoIzarKey {
+	if e.reason == NoLeaf || e.reason == NoIzarKey || e.attests() && e.Trace.Opened > e.cutoff() {
 		return false
 	}
 	healthy := e.Failure == nil || !e.Failure.ClockWrong && !e.Failure.Closed

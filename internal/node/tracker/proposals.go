@@ -83,8 +83,15 @@ func (t *Totals) judgeProposal(p *Proposal, fate Fate) {
 	}
 }
 
-func (t *Tracker) noteProposal(e *entry) {
-	p := &Proposal{e.Duty.Slot, e.Duty.Validator, FatePending, PayloadOf(e.Trace.Earnings)}
+// noteProposal may hear of one proposal twice: from a list that came late, and then from the engine.
+func (t *Tracker) noteProposal(d duty.Duty, earnings duty.Earnings) {
+	if at := slices.IndexFunc(t.proposals, func(p *Proposal) bool { return p.Slot == d.Slot && p.Validator == d.Validator }); at >= 0 {
+		if earnings.Source != "" {
+			t.proposals[at].Payload = PayloadOf(earnings)
+		}
+		return
+	}
+	p := &Proposal{d.Slot, d.Validator, FatePending, PayloadOf(earnings)}
 	t.pending.proposals = append(t.pending.proposals, p)
 	t.proposals = keepLast(append(t.proposals, p), keptProposals)
 }

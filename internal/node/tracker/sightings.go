@@ -79,6 +79,7 @@ func (t *Tracker) Linked(peer cluster.OperatorID, at time.Time) {
 		t.peers.linkedAt = map[cluster.OperatorID]time.Time{}
 	}
 	t.peers.linkedAt[peer] = at
+	t.droughts.forgetWithout(peer) // see Returned
 }
 
 // LinkedSince reports whether a peer has had a new link since a sighting's slot began.

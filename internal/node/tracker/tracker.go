@@ -34,7 +34,9 @@ type Tracker struct {
 	disputes   setbacks
 	droughts   setbacks
 	rebuffs    setbacks
+	unlinked   []cluster.OperatorID
 	pending    pending
+	lists      proposerLists
 }
 
 // New returns an empty Tracker.
@@ -108,7 +110,7 @@ func (t *Tracker) Settle(traces []engine.DutyTrace) (missed int, example Duty) {
 		t.peers.add(e, t.chain.EpochOf(latest))
 		t.noteSetbacks(e)
 		if a.Duty.Kind == duty.KindProposal {
-			t.noteProposal(e)
+			t.noteProposal(a.Duty, a.Trace.Earnings)
 		}
 	}
 	t.giveUpBefore(latest - min(latest, keptSlots))

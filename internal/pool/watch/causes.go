@@ -21,12 +21,13 @@ const (
 
 // kind is all that is said of a cause. No word of it comes from an operator.
 type kind struct {
-	cause    Cause
-	severity Severity // a finding is critical as well if its cause helps to stop a validator
-	effect   effect
-	title    string
-	text     string // of a case; it follows the operator's name, if the case has an operator
-	fix      string
+	cause     Cause
+	severity  Severity // a finding is critical as well if its cause helps to stop a validator
+	effect    effect
+	blameless bool // it follows from what the pool has asked for, so it counts against no operator
+	title     string
+	text      string // of a case; it follows the operator's name, if the case has an operator
+	fix       string
 }
 
 // catalogue has every kind, in the order in which findings of one weight are shown.
@@ -146,18 +147,21 @@ var (
 		title: "Imported keys cannot be checked", text: "cannot run the doppelganger check", fix: AboutBlockedChecks,
 	})
 	checking = define(kind{
-		cause: "doppelganger_check", severity: Note, effect: blocking, title: "Imported keys are being checked",
-		text: "is still running the doppelganger check", fix: "Wait: the check takes a few epochs, once the validator is active.",
+		cause: "doppelganger_check", severity: Note, effect: blocking, blameless: true,
+		title: "Imported keys are being checked",
+		text:  "is still running the doppelganger check", fix: "Wait: the check takes a few epochs, once the validator is active.",
 	})
 	checkHeld = define(kind{
-		cause: "doppelganger_check_held", severity: Warning, effect: blocking, title: "Imported keys need another import",
-		text: "is in a doppelganger check that waits for another import",
-		fix:  "Run `splitkey pool import` again, with the keystore and its fullest history. Waiting does not help.",
+		cause: "doppelganger_check_held", severity: Warning, effect: blocking, blameless: true,
+		title: "Imported keys need another import",
+		text:  "is in a doppelganger check that waits for another import",
+		fix:   "Run `splitkey pool import` again, with the keystore and its fullest history. Waiting does not help.",
 	})
 	heldByHistory = define(kind{
-		cause: "held_by_history", severity: Warning, effect: blocking, title: "Imported keys wait for a later import's history",
-		text: "signs nothing under the history of a later import, which is in the log and has no certificate",
-		fix:  "Wait for the epoch from which the status says that the key signs. No member is at fault.",
+		cause: "held_by_history", severity: Warning, effect: blocking, blameless: true,
+		title: "Imported keys wait for a later import's history",
+		text:  "signs nothing under the history of a later import, which is in the log and has no certificate",
+		fix:   "Wait for the epoch from which the status says that the key signs. No member is at fault.",
 	})
 	keyHalted = define(kind{
 		cause: "key_halted", severity: Critical, effect: blocking, title: "The migration has halted keys",
@@ -267,6 +271,11 @@ var (
 		text: "not deposited: the chain has no account for it, and no deposit in its queue",
 		fix: "Send each deposit in the pool's deposits/ once. One that you have sent shows here within two epochs " +
 			"of its transaction: look at that transaction before you send it again.",
+	})
+	importNotOnChain = define(kind{
+		cause: "import_not_on_chain", severity: Warning, title: "Imported keys are not on the chain",
+		fix: "No member is at fault. The keystore may be for another network, or hold only a share, as those of other " +
+			"distributed validators do: then take it back with `splitkey pool stop`. If its deposit is on its way, wait.",
 	})
 	depositsUnread = define(kind{
 		cause: "deposits_unread", severity: Note, title: "The chain's queue of deposits could not be read",

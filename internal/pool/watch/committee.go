@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -32,6 +33,8 @@ type speaker struct {
 	// lacksShare says that the operator has a seat with no share. It is absent whenever that validator attests,
 	// so only what its peers call a long absence says anything of its other seats.
 	lacksShare bool
+	// isDown says that the operator is silent, and that more than f members of some committee have no link to it.
+	isDown bool
 }
 
 func newSpeaker(word *Word) *speaker {
@@ -91,17 +94,45 @@ func (c committee) f() int { return cluster.Tolerated(len(c)) }
 // testimony counts the other members that say each thing of one member.
 type testimony struct{ linked, unlinked, absent, longAbsent, lying, present int }
 
+// viewsOf yields what each other member says of one, by that member's place.
+func (c committee) viewsOf(member int) iter.Seq2[int, view] {
+	return func(yield func(int, view) bool) {
+		for j := range c {
+			// A member with no share does not know the committee, and has no view of its members.
+			isWitness := j != member && c[j].views != nil && c[j].seat.State != report.SeatShareless
+			if isWitness && !yield(j, c[j].views[c[member].id]) {
+				return
+			}
+		}
+	}
+}
+
+func (c committee) testimonyOn(member int) (said testimony) {
+	for _, seen := range c.viewsOf(member) {
+		said.add(seen)
+	}
+	return said
+}
+
+// showsDown reports whether more than f members have no link to one, and no more than f have.
+func (t testimony) showsDown(f int) bool { return t.unlinked > f && t.linked <= f }
+
+// seemsGone reports whether more than f members answer neither us nor any member that does answer.
+// Those may be too few to be believed, but our own way to the pool is then not the only sign.
+func (c committee) seemsGone() bool {
+	gone := 0
+	for i := range c {
+		if said := c.testimonyOn(i); c[i].Word == nil && said.unlinked > 0 && said.linked == 0 {
+			gone++
+		}
+	}
+	return gone > c.f()
+}
+
 // judge fills in each member's trouble and links. epoch is the present one, and nil if that is not known.
 func (c committee) judge(epoch *duty.Epoch) {
 	for i := range c {
-		var said testimony
-		for j := range c {
-			// A member with no share does not know the committee, and has no view of its members.
-			if j == i || c[j].views == nil || c[j].seat.State == report.SeatShareless {
-				continue
-			}
-			seen := c[j].views[c[i].id]
-			said.add(seen)
+		for j, seen := range c.viewsOf(i) {
 			if seen&seenByOneForwarder != 0 {
 				c[j].frail |= 1 << i
 			}
@@ -111,7 +142,7 @@ func (c committee) judge(epoch *duty.Epoch) {
 				c[i].broken |= 1 << j
 			}
 		}
-		c[i].trouble = c[i].findTrouble(said, c.f(), epoch)
+		c[i].trouble = c[i].findTrouble(c.testimonyOn(i), c.f(), epoch)
 	}
 	if !c.signs(c.with(harmless)) {
 		c.findLockOut()
@@ -193,7 +224,7 @@ func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 		return p.keyTrouble
 	case said.lying > f:
 		return lying
-	case p.Word == nil && said.unlinked > f && said.linked <= f:
+	case p.isDown && said.linked <= f:
 		return down // we are no witness to that, since the fault may be on our own way to it
 	case p.Word == nil:
 		return silent

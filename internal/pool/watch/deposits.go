@@ -84,6 +84,5 @@ func (j *judge) readDeposit(v *Validator) {
 		v.Status = DepositQueued
 	default:
 		v.Status = NotDeposited
-		j.findings.count(v, notDeposited, subject{})
 	}
 }

@@ -12,7 +12,8 @@
 // No word comes with a proof, and f members of a committee may lie. So committee.go keeps to these rules:
 //
 //  1. A member is believed when it says that it cannot sign. A liar can thereby lose only its own vote.
-//  2. What others say against a member counts only if more than f of the committee say it.
+//  2. What others say against a member counts only if more than f of the committee say it. That an operator is
+//     down, any one of its committees can say for all.
 //  3. A link counts as broken if either end says so. A liar can thereby break only its own links.
 //  4. A member that we have not heard of late is unknown, and is never counted on.
 package watch

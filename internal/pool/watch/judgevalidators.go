@@ -51,7 +51,7 @@ func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, ac
 		member.lacksKey = slices.Contains(key.XMSSLacking, id) && j.izarHasCome()
 		member.isHeld = j.epoch != nil && *j.epoch < logged.HeldUntil
 		// A start passes within two slots, and so costs a validator nothing that has no duties yet.
-		if member.halt == starting && (v.Status == NotDeposited || v.Status == DepositQueued || v.Status == Pending) {
+		if member.halt == starting && v.Status.isBeforeDuties() {
 			member.speaker = &speaker{Word: member.Word, views: member.views}
 		}
 		members = append(members, member)
@@ -59,10 +59,16 @@ func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, ac
 	members.judge(j.epoch)
 	v.Ready = members.with(harmless).count()
 	v.Signing = members.signing()
+	isBeingMade := j.isBeingMade(v, logged, members)
 	if v.Status == Exited || v.Status == Slashed {
 		v.Signing = Ended
-	} else if j.isBeingMade(v, logged, members) {
-		v.Signing = New
+	} else if isBeingMade || v.Status.isBeforeDuties() && slices.ContainsFunc(members, place.isChecking) {
+		v.Signing = New // an import's check cannot end before the validator is active
+	}
+	if v.Status == NotDeposited && slices.ContainsFunc(members, place.isChecking) {
+		j.findings.count(v, importNotOnChain, subject{text: fmt.Sprintf("the chain has no account or deposit for %v", v.PublicKey)})
+	} else if v.Status == NotDeposited {
+		j.findings.count(v, notDeposited, subject{})
 	}
 	j.report.Signing[v.Signing]++
 	j.report.Status[v.Status]++
@@ -71,9 +77,9 @@ func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, ac
 	for i := range members {
 		v.Members[i].ID = members[i].id
 	}
-	switch v.Signing {
-	case Ended:
-	case New:
+	switch {
+	case v.Signing == Ended:
+	case isBeingMade:
 		j.noteWork(v, logged)
 	default:
 		j.noteMembers(v, members)
@@ -84,6 +90,10 @@ func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, ac
 	}
 	return members
 }
+
+func (s Status) isBeforeDuties() bool { return s == NotDeposited || s == DepositQueued || s == Pending }
+
+func (p place) isChecking() bool { return p.seat.State == report.SeatDoppelgangerChecking }
 
 // keyTrouble returns what stops a key whatever its members do. Their seats show the other standings, with their names.
 func (j *judge) keyTrouble(evidence survey.Evidence) *kind {
@@ -195,6 +205,12 @@ func (j *judge) noteMembers(v *Validator, members committee) {
 			continue // the finding names the key, and no member
 		}
 		j.findings.count(v, member.trouble, subject{operator: member.id})
+		if member.trouble == silent && v.Signing == Unknown && members.seemsGone() {
+			j.findings[silent].severity = Critical
+		}
+		if member.trouble.blameless {
+			continue
+		}
 		j.troubles[trouble{member.id, member.trouble}]++
 		operator.Failing++
 		if v.Signing == Stopped {

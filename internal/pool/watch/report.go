@@ -78,7 +78,7 @@ const (
 	Unknown Signing = "unknown" // too few members are known to be ready, and too few are known to fail
 	Brink   Signing = "brink"   // it can sign, but cannot be shown to survive one more failure
 	Safe    Signing = "safe"
-	New     Signing = "new"   // its key is still being made, so it has no deposit and need not sign yet
+	New     Signing = "new"   // it need not sign yet: its key is still being made, or was imported before it is active
 	Ended   Signing = "ended" // it has exited or been slashed, and need never sign again
 )
 

@@ -20,6 +20,8 @@ func (j *judge) conclude() {
 	switch {
 	case r.Signing[Stopped] > 0:
 		say(VerdictBad, "%s of %s cannot sign", grouped(r.Signing[Stopped]), validators(of))
+	case worst.Severity == Critical && worst.Cause == silent.cause:
+		say(VerdictBad, "%s of %s may have stopped, and too few members answer to tell", grouped(r.Signing[Unknown]), validators(of))
 	case worst.Severity == Critical:
 		say(VerdictBad, "%s", worst.Title)
 	case r.Signing[Unknown] > 0:

@@ -44,7 +44,7 @@ function showFilters(pool, nameOf, filter) {
     ...Object.entries(signings).filter(([, { long }]) => long).map(([signing, { long }]) => [{ signing }, pool.signing[signing], long]),
     ...Object.entries(statuses).map(([status, text]) => [{ status }, pool.status[status], text])];
   const isChosen = ([choice]) => new URLSearchParams(choice).toString() === chosen;
-  const own = [...new URLSearchParams(chosen)].map(([name, value]) => (name === "operator" ? nameOf(Number(value)) : causeWords(value)));
+  const own = [...new URLSearchParams(chosen)].map(([name, value]) => (name === "operator" ? nameOf(Number(value)) : name === "customer" ? value : causeWords(value)));
   show("filters",
     choices.filter(choice => choice[1] > 0 || isChosen(choice)).map(choice =>
       el("a", { ...linkTo(choice[0]), ...(isChosen(choice) && { "aria-current": true }) }, el("b", count(choice[1])), ` ${choice[2]}`)),

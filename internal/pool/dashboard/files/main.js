@@ -34,7 +34,12 @@ async function refreshHistory() {
 async function refreshValidators() {
   const hash = location.hash, filter = new URLSearchParams(hash.slice(1));
   const found = await ask(`v1/validators?${filter}&limit=${pageSize}`).catch(error => ({ error }));
-  if (hash === location.hash) showValidators(pool, operators, filter, found);
+  if (hash !== location.hash) return;
+  if (found.matches && !found.validators.length) { // the list has shrunk, or the address is old
+    filter.set("offset", pageSize * Math.floor((found.matches - 1) / pageSize));
+    return location.replace(`#${filter}`);
+  }
+  showValidators(pool, operators, filter, found);
 }
 
 function draw() {
@@ -57,7 +62,7 @@ async function refresh() {
     [accounts] = await Promise.all([ask(`v1/accounts?epochs=${byId("income-span").value}`), refreshHistory()]);
   } catch (error) {
     byId("live").classList.add("stale");
-    const since = answeredAt && ` What follows is from ${answeredAt.toLocaleTimeString()}.`;
+    const since = answeredAt && ` What follows is from ${answeredAt.toLocaleString()}.`;
     if (error.answered) return showVerdict("idle", "Nothing is known now", el("p", error.message, since));
     return showVerdict("bad", "The service does not answer", el("p", "Nothing is known of the pool now.", since));
   }
@@ -86,11 +91,23 @@ byId("live").addEventListener("click", ({ target: { dataset: { fold } } }) => {
   showOperators(pool, operators, unfolded);
 });
 
-byId("find").addEventListener("submit", event => {
+// filterFor takes a whole name before a key, and a key before a part of a name. A name such as "ace" may begin a key too.
+async function filterFor(query) {
+  if (!query) return {};
+  const lower = query.toLowerCase(), having = matches => operators.filter(({ name }) => matches(name.toLowerCase()));
+  const named = operators.find(({ name }) => name === query) ?? having(name => name === lower)[0];
+  if (named) return { operator: named.id };
+  for (const filter of [{ customer: query }, { id: query }]) {
+    const found = await ask(`v1/validators?${new URLSearchParams(filter)}&limit=0`).catch(() => ({}));
+    if (found.matches) return filter;
+  }
+  const alike = having(name => name.includes(lower));
+  return alike.length === 1 ? { operator: alike[0].id } : { id: query };
+}
+
+byId("find").addEventListener("submit", async event => {
   event.preventDefault();
-  const query = byId("query").value.trim(), named = operators.find(operator => operator.name === query) ??
-    operators.find(operator => operator.name.toLowerCase() === query.toLowerCase());
-  location.hash = new URLSearchParams(named ? { operator: named.id } : query ? { id: query } : {});
+  location.hash = new URLSearchParams(await filterFor(byId("query").value.trim()));
 });
 
 addEventListener("hashchange", async () => {

@@ -20,9 +20,9 @@ export function showVerdict(tone, headline, ...details) {
 export function showVerdictOf(pool) {
   const tone = { bad: "bad", unknown: "idle", look: "warn", well: "good" }[pool.verdict];
   const worst = pool.verdict !== "well" && pool.findings.find(finding => finding.severity !== "note" || finding.stopped);
-  const others = worst && worst.cases.length + worst.more_cases - 1;
+  const named = worst && worst.cases.slice(0, casesShown), others = worst && worst.cases.length + worst.more_cases - named.length;
   showVerdict(tone, pool.headline, worst && [
-    el("p", el("b", `${worst.title}: `), worst.cases[0].text, others > 0 && ` (and ${count(others)} more)`, "."),
+    el("p", el("b", `${worst.title}: `), named.map(({ text }) => text).join("; "), others > 0 && ` (and ${count(others)} more)`, "."),
     el("p", prose(worst.fix))]);
 }
 

@@ -9,7 +9,7 @@ export const signings = {
   unknown: { tone: "idle", short: "unknown", long: "not known to sign" },
   brink: { tone: "warn", short: "brink", long: "one failure from stopping" },
   safe: { tone: "good", short: "safe", long: "safe" },
-  new: { tone: "idle", short: "new", long: "still being made" },
+  new: { tone: "idle", short: "new", long: "not yet needed" },
   ended: { tone: "idle", short: "ended" },
 };
 

@@ -78,7 +78,7 @@ async function refresh() {
   } catch {
     byId("live").classList.add("stale");
     return showVerdict("bad", "The operator does not answer", el("p", "It may have stopped, or now serve on another port. ",
-      answeredAt && `What follows is from ${answeredAt.toLocaleTimeString()}.`));
+      answeredAt && `What follows is from ${answeredAt.toLocaleString()}.`));
   }
   answeredAt = new Date();
   await findDuty();

@@ -28,6 +28,17 @@ export function showVerdict(tone, headline, ...details) {
   document.title = `${headline} · Splitkey`;
 }
 
+// idleness returns a headline and its reason, if no validator has duties here.
+function idleness(o) {
+  const live = o.validators - o.validators_ended;
+  if (!o.validators) return ["No validators yet", "They come when a pool seats this operator."];
+  if (live <= 0) return ["No validator is left", "Each has exited, or been slashed."];
+  if (live <= o.validators_unknown_to_chain + o.validators_doppelganger_checking) {
+    return ["No validator has duties yet", "Each waits for the chain, or for its doppelganger check."];
+  }
+  return [];
+}
+
 // judge returns the arguments of showVerdict. It judges nothing itself: it words the operator's own list of concerns.
 export function judge(o) {
   const concerns = [...o.problems, ...o.warnings], miss = recentMiss(o);
@@ -36,10 +47,9 @@ export function judge(o) {
   const blamed = miss && !o.advice(miss.reason).ours ? miss.members : failing;
   const evidence = [culprits(o, blamed), miss && el("p", linkTo(miss, "See the last miss"))];
 
+  const [idle, why] = idleness(o);
   if (!concerns.length) {
-    const signing = o.validators - o.validators_unknown_to_chain - o.validators_doppelganger_checking;
-    if (!o.validators) return ["idle", "No validators yet", el("p", "They come when a pool seats this operator.")];
-    if (signing <= 0) return ["idle", "No validator has duties yet", el("p", "Each waits for the chain, or for its doppelganger check.")];
+    if (idle) return ["idle", idle, el("p", why)];
     if (!o.slots.length) return ["idle", "Ready, but no duty has ended yet", el("p", "The operator has no concern so far."), evidence];
     return ["good", "All is well", el("p", "Every peer is linked, no validator is at risk, and no duty was missed of late."), evidence];
   }
@@ -48,7 +58,7 @@ export function judge(o) {
   const item = concern => el("li",
     el("p", tag(o.problems.includes(concern) ? "bad" : "warn", concern.name), " ", el("b", prose(sentence(concern.text)), ".")),
     el("p", prose(concern.fix)));
-  const headline = o.ready ? sentence(first.text) : `${sentence(o.verdict.toLowerCase())}: ${first.text}`;
+  const headline = o.ready ? `${idle ? `${idle}, and` : "Ready to sign, but"} ${first.text}` : `${sentence(o.verdict.toLowerCase())}: ${first.text}`;
   return [o.ready ? "warn" : "bad", headline, el("p", prose(first.fix)), others.length > 0 && el("ul.rows", others.map(item)), evidence];
 }
 
@@ -57,15 +67,19 @@ export function showFigures(o) {
   const good = sum(o.slots, done), all = good + sum(o.slots, slot => slot.missed);
   const { stopped, stopped_here: here, brink } = o.risk;
   const waiting = [[o.validators_unknown_to_chain, "not on the chain yet"], [o.validators_doppelganger_checking, "in their doppelganger check"], [o.validators_handing_over, "being handed over"]];
+  const notes = [waiting.filter(([n]) => n).map(([n, why]) => `${count(n)} ${why}`).join(", ") || "one share of each",
+    o.validators_ended > 0 && `${count(o.validators_ended)} more exited or slashed`];
   const { votes, proposals } = o.on_chain;
   const owed = proposals.included + proposals.missed;
   const unjudged = "none judged by the chain yet";
-  const span = proposals.unjudged ? `since the start; ${count(proposals.unjudged)} more could not be judged` : owed ? "since the start" : unjudged;
+  const gaps = [proposals.unjudged && `${count(proposals.unjudged)} more could not be judged`,
+    proposals.unseen_slots && `the proposers of ${plural(proposals.unseen_slots, "slot")} are not known`].filter(Boolean);
+  const span = owed || gaps.length ? ["since the start", ...gaps].join("; ") : unjudged;
   const right = (name, n) => votes.judged
     ? figure(name, fraction(n, votes.judged), `${count(n)} of ${plural(votes.judged, "vote")}, as the chain later showed`)
     : figure(name, "–", unjudged);
   show("figures",
-    figure("Validators", count(o.validators), waiting.filter(([n]) => n).map(([n, why]) => `${count(n)} ${why}`).join(", ") || "one share of each"),
+    figure("Validators", count(o.validators - o.validators_ended), notes.filter(Boolean).join("; ")),
     figure("Duties with our part done", all ? fraction(good, all) : "–", all ? `${count(good)} of ${count(all)}, in ${plural(o.slots.length, "slot")}` : "none owed yet", good < 0.99 * all && "bad"),
     stopped
       ? figure("Stopped", count(stopped), `${count(here)} perhaps only here, ${count(o.fenced_validators)}\u00a0fenced`, "bad")
