@@ -22,6 +22,7 @@ func TestNoGenerationSignsBesideALaterOne(t *testing.T) {
 		"onlyLastSwitch":     {onlyLastSwitch: true},
 		"storedPlanClears":   {storedPlanClears: true},
 		"adoptedPlanClears":  {adoptedPlanClears: true},
+		"limitByWallClock":   {limitByWallClock: true},
 		"fewPlans":           {fewPlans: true},
 		"proofClears":        {proofClears: true},
 		"proofMovesView":     {proofMovesView: true},

@@ -12,7 +12,7 @@
 //   - 2f+1 successors have proved their shares in this epoch. If the next switch is final too, their shares may be lost,
 //     and any answer will do. A stop needs none.
 //   - The validator's leanXMSS key, if it has one, can follow: see package reseating.
-//   - Its beacon node is in its clock's epoch, and has justified the watermark's source. Package recovery allows the limit.
+//   - Its clock's epoch has begun by its beacon nodes' clocks too, and its node has justified the watermark's source. Package recovery allows the limit.
 //   - Before its first handover it stores its signing limit and its successor, for good. The limit never rises.
 //     It does not store one so late in an epoch that the other members could not follow it.
 //   - A generation is closed once the member has the limit of one that is 12 later. It then goes to nobody.

@@ -40,7 +40,7 @@ type Host interface {
 	Placed() bool
 	// ExpectHandovers comes before each batch of questions about limits, so that the operator checks its clock anew.
 	ExpectHandovers()
-	// NodeSource returns the epoch that the beacon node is in, and the source that the node names for votes in it.
+	// NodeSource returns the epoch that the beacon node is in, once that has begun by every clock, and the source that the node names for votes in it.
 	NodeSource() (epoch, source duty.Epoch, err error)
 	// CheckSigningLimit fails if any image of the operator may have signed over a limit: see recovery.Machine.
 	CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) error

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -50,6 +51,7 @@ func (o *operator) Fenced() []duty.ValidatorIndex { return o.driver.State().Wait
 func (o *operator) uncleared() []duty.ValidatorIndex { return o.driver.State().AwaitStartCheck }
 
 // NodeSource implements keyenv.Host. The node's attestation data says in which epoch the node is.
+// A node gives that for any slot, so we first wait until the epoch has begun by the slot-begin rule.
 func (o *operator) NodeSource() (epoch, source duty.Epoch, _ error) {
 	chain := o.Chain()
 	if chain == nil {
@@ -61,6 +63,13 @@ func (o *operator) NodeSource() (epoch, source duty.Epoch, _ error) {
 	}
 	ctx, cancel := context.WithTimeout(o.platform.ctx, chain.SlotLength)
 	defer cancel()
+	// A limit from an epoch that only our clock has reached would lie beyond the view of our next start.
+	const beginPause = 10 * time.Millisecond
+	for o.driver.State().BegunUntil <= chain.FirstSlot(chain.EpochOf(slot)) {
+		if !wait.Sleep(ctx, beginPause) {
+			return 0, 0, errors.New("its clock has not reached our epoch")
+		}
+	}
 	value, err := o.node.Fetch(ctx, duty.Query{Kind: duty.KindAttestation, Slot: slot})
 	data, isData := value.(duty.Attestation)
 	if err != nil || !isData {
