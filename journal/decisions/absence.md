@@ -36,6 +36,7 @@ A peer of v0.3.1 holds back its votes until its token is answered, and a false a
 | `TestWhichStartsAreProven`: so is one that is away for 18 s before it | Those two cases want no proof. The cases that show other causes now lie within an epoch, so the absence does not hide them |
 | `TestTheKeeperForgetsOnceItsOperatorMayHaveBeenGivenUp`, and three cases of `TestTheKeeperForgetsAtEachSignOfASnapshot`: a full proof for a minute | `TestAfterAnAbsenceTheStampHoldsOnlyUpToAnEpochAndKeepsNoPass` |
 | `TestKeepersAndTPMsProveTheStartsOfAWholeCommittee`: the keeper proves long absences beside a TPM's stamp | The TPM does, and every possible duty must still land. `TestKeepersAloneProveTheStartsOfAWholeCommittee` has the keeper's part |
+| The lab's audit: duties are owed after any absence of a worker of up to 50 s | They are after one of any length that no copy can use. `TestAnAbsenceIsOwedOnlyAnEpochThatNoCopyCanOwn` |
 | `TestAWorkerThatIsBackLateAtAHandoverCostsNoEpoch`: a pass outlives 43 s of absence | Unchanged, and marked as M942 |
 
 **Model.** In `model/keeper`, two living keepers take turns. The controls `outlivesWorker` and `awayBesideTPM` each give a double vote. The model has epochs and slots, so the arithmetic of the two seconds is only argued, and tested.

@@ -10,8 +10,8 @@ import (
 // The scenario format excuses a recovery after any long absence, and outside checkers count the eligible duties by it.
 // But a start that the keeper proves has nothing to recover from. This file finds the duties that are owed for that.
 
-// longestProvenMS leaves a start some time within the keeper's minute.
-const longestProvenMS = 50_000
+// copyDelayMS is within the two seconds for which an absent worker counts as running. The rest is for its last look at the clock.
+const copyDelayMS = 1500
 
 // isProvable reports whether an absence is none of the exceptions of docs/safety.md to a proof by the keeper.
 // Plans are written in an epoch's first slot, so a kill just then may come between the digest and the write.
@@ -21,7 +21,9 @@ func (t *Timeline) isProvable(f scenario.Fault) bool {
 	spoils := func(other scenario.Fault) bool { return other.FromMS <= f.ToMS+graceMS }
 	others := slices.Concat(t.faults[f.Operator], t.healthyClocks.Of(f.Operator), t.faults[theChain]).
 		Doing(scenario.Clock, scenario.Twin, scenario.Lie, scenario.SlowDisk, scenario.FullDisk, scenario.Bait, scenario.Reshuffle)
-	return f.Only == scenario.OnlyWorker && f.ToMS-f.FromMS <= longestProvenMS && !mayCutAWrite && !slices.ContainsFunc(others, spoils)
+	noCopyOwns := f.ToMS-f.FromMS <= copyDelayMS ||
+		t.chain.EpochOf(t.slotAt(f.ToMS+graceMS)) <= t.chain.EpochOf(t.slotAt(f.FromMS+copyDelayMS))
+	return f.Only == scenario.OnlyWorker && noCopyOwns && !mayCutAWrite && !slices.ContainsFunc(others, spoils)
 }
 
 // isOwedAfterProofs reports whether a duty that a recovery excuses is eligible once the proven starts count as healthy.

@@ -6,6 +6,19 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
+func TestAnAbsenceIsOwedOnlyAnEpochThatNoCopyCanOwn(t *testing.T) {
+	for beforeEdgeMS, want := range map[int64][]Rule{1000: {Liveness}, 3000: nil} {
+		f := newFixture(t, 4, 4, 8)
+		for i := range uint32(2) {
+			f.fault(i+1, scenario.Pause, at(4, -beforeEdgeMS), at(4, 900))
+			f.faults[i].Only = scenario.OnlyWorker
+		}
+		f.miss(6, vote(2))
+		f.miss(7, vote(3))
+		f.expect(want...)
+	}
+}
+
 func TestAProvenStartExcusesNoMiss(t *testing.T) {
 	for name, c := range map[string]struct {
 		do   scenario.Action
