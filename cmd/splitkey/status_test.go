@@ -58,5 +58,4 @@ func TestAVouchIsRefusedWhileTheLogEndsAGeneration(t *testing.T) {
 	defer port.Close()
 	s.write(filepath.Join("a", operator.StatusFile), `{"url":"`+port.URL+`"}`)
 	s.fails("vouch --dir a", "THE DISK IS PROBABLY OLD")
-	s.fails("vouch --dir a --despite-switch", "not confirmed")
 }

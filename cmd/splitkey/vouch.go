@@ -16,8 +16,7 @@ After every start an operator assumes that its disk may be old. For that epoch i
 a plan that is on the disk, or that 2f+1 other members confirm. While the chain does not
 finalise, it also waits for 2f+1 other members to report the chain's source. Vouching has it
 go by its disk alone: by the highest source that the disk shows as signed or confirmed.
-It still writes no plan for the epoch of its start.
-It then also signs before other members have confirmed the pool's log, which tells if a validator has left.
+It still writes no plan for the epoch of its start, or before its start check has passed.
 Do it only if no part of this folder, keys.vault least of all, was ever restored from a backup
 or a snapshot, emptied, or used by a second process. Waiting costs some rewards; being wrong
 costs stake.
@@ -33,14 +32,13 @@ type vouchResult struct {
 }
 
 func vouchCommand(o *options) *cobra.Command {
-	var despiteSwitch bool
 	cmd := &cobra.Command{
 		Use:   "vouch",
 		Short: "Tell the running operator that its disk is current, so that it may plan without the other members",
 		Long:  vouchWarning,
 		Args:  cobra.NoArgs,
 		RunE: o.withOperator(func(cmd *cobra.Command, client *monitor.Client) error {
-			report, err := statusToVouchFor(cmd.Context(), client, despiteSwitch)
+			report, err := statusToVouchFor(cmd.Context(), client)
 			if err != nil {
 				return err
 			}
@@ -54,35 +52,25 @@ func vouchCommand(o *options) *cobra.Command {
 			if err := cli.Confirm(cmd, "vouch", vouchPhrase); err != nil {
 				return err
 			}
-			vouch := client.Vouch
-			if despiteSwitch {
-				vouch = client.VouchDespiteSwitch
-			}
-			if err := vouch(cmd.Context()); err != nil {
+			if err := client.Vouch(cmd.Context()); err != nil {
 				return err
 			}
 			cli.Return(cmd, vouchResult{Vouched: true})
-			cmd.Println("Vouched. The operator now plans by its disk alone, from the epoch after its start. " +
+			cmd.Println("Vouched. The operator now takes its sources from its disk alone, from the epoch after its start. " +
 				"`splitkey status` shows whether its validators have a plan.")
 			return nil
 		}),
 	}
-	// Vouches for validators that the log has moved or stopped, or may have. Off, since an old disk would sign beside the
-	// new members. Set it only if the handover is stuck, or no view can be had.
-	// Its gain was not measured, and it has no journal entry.
-	cmd.Flags().BoolVar(&despiteSwitch, "despite-switch", false,
-		"also vouch for validators whose move or stop is overdue, or cannot be ruled out; "+
-			"each that this operator has ever handed over gets SLASHED")
 	cli.Returns[vouchResult](cmd)
 	return cmd
 }
 
-func statusToVouchFor(ctx context.Context, client *monitor.Client, despiteSwitch bool) (monitor.Status, error) {
+func statusToVouchFor(ctx context.Context, client *monitor.Client) (monitor.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	report, err := client.Status(ctx)
 	if err != nil {
 		return report, err
 	}
-	return report, monitor.CheckVouch(report.State.State, despiteSwitch)
+	return report, monitor.CheckVouch(report.State.State)
 }

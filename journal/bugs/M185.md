@@ -27,3 +27,5 @@ The word of 2f + 1 new members could tell the runs apart where those have kept r
 **No rule can close the bug.** In a refresh the new members are the former ones, so there is nobody else to ask. `TestRebootsWithoutFinalityLookLikeRestoresPastAHandover` in `model/startcheck` plays both runs for a refresh. Each member has the same disk, memory and view in both. Any pass that ends the stop in the first lets the old shares sign over the new ones' watermark in the second.
 
 **Tests.** `TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn` is marked. `TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue` has the fix, and `TestASwitchThatOnlySeemsOverdueClearsNoRestoredMember` what any other must keep.
+
+**No cure by a vouch.** `splitkey vouch` [no longer passes the start check](S1345.md), so the stop lasts until the handover.

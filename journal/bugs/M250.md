@@ -5,7 +5,7 @@
 **What happens.** The pool proposes every block. Beside a liar, one member restarts, so the committee has [no leaves for blocks](../../docs/post-quantum.md#leaves) until the next period. In that gap two members restart.
 A [view](../../docs/safety.md#when-a-validator-changes-hands) needs finality, or blocks in half of the slots, and the chain has neither. So they are not cleared, and a member that is not cleared signs no block. 126 of 216 eligible duties landed.
 
-**What a vouch does.** The status names the cause, and `splitkey vouch`. We stopped such a chain in virtual time with no liar, and vouched at both members 7 epochs later.
+**What a vouch did,** until [its pass of the start check was deleted](S1345.md). Nothing cures the stop now. The status names the cause, and `splitkey vouch`. We stopped such a chain in virtual time with no liar, and vouched at both members 7 epochs later.
 
 | Their slashing stores | Result |
 |---|---|
@@ -24,4 +24,4 @@ The same events lose nothing under BLS, or if others propose half of the blocks.
 **No rule can close the bug,** even for intact disks. `TestRebootsWithoutFinalityLookLikeRestoresPastAHandover` in `model/startcheck` plays two runs. In the first, the members reboot on a chain that is too sparse for a view. In the second, a refresh became final on a fork that their nodes lack, they handed over, and all are restored. Each has the same disk and memory in both, and hears the same. Any pass that starts the first chain lets the old shares sign over the new ones' watermark in the second. Only a person can tell them apart, which is the vouch. The gap in the blocks that leads there is [M1160](M1160.md), which has a proof of its own.
 
 **Tests.** Marked as expected to fail: `TestMembersThatRestartWhileIzarsChainLacksTheirBlocksAreCleared` (`internal/lab/virtual`), which is the scenario as it first failed.
-`scenarios/faults/all-duties-across-izar.yaml` has the same events with `proposal_share: 0.5`, and passes. `TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped` plays the table's second row.
+`scenarios/faults/all-duties-across-izar.yaml` has the same events with `proposal_share: 0.5`, and passes. `TestNoVouchStartsAChainThatRestartsUnderIzarHaveStopped` plays the table's second row, in which nothing lands now.

@@ -1,6 +1,6 @@
 # S1345: a vouch for a restored disk lets its member vote again
 
-**Status.** The double vote is fixed. A surrounding vote is open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** The double vote is fixed, and so is the revival of a share that was handed over. A surrounding vote is open, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **Found by.** A reader of the documents, as a way to slash with no marked test.
 
@@ -13,7 +13,22 @@ In `model/keeper`, vouches for any disk give no double vote in 539,990 states. W
 
 **Cost.** A true vouch in the epoch of the start brings attestations back only with the next epoch.
 
-**What is left.** The member's node names a source under one that the disk has forgotten, and its next vote surrounds the forgotten one. The model finds that after 24,513 states. A vouch also passes the start check, so `--despite-switch` can revive a share that was handed over.
+**The start check.** A vouch also passed the start check, and with `--despite-switch` it revived a share that was handed over. That pass is deleted, with the flag, the rule that such a pass ends at the next start, and the refusal for lack of a view, which only guarded it.
+In `model/startcheck` a vouch is now the control `vouchClears`. The refusal beside a due switch stays, with no override, since that is the one sign of an old disk that a program has. `pool vouch` still works there.
+The flag could have stayed and done nothing. A script that passes it expects a pass, so it now fails, and the changelog has the step.
+
+**Its cost.** [M250](M250.md) and [M185](M185.md) lose their cure. So does a committee in which over f members start unproven while nothing finalises and under half of the slots have blocks: it waits for the chain. Where a view can be had, nothing changes.
+
+| Test that demanded the unsafe rule | Now |
+|---|---|
+| `TestAPersonsVouchClearsAndAPoolsDoesNot` | `TestNoVouchClearsAGenerationThatASwitchEnds` |
+| `TestAVouchDoesNotCoverASwitchThatShowsLater` | `TestAVouchStandsForNoView` |
+| `TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped` | `TestNoVouchStartsAChainThatRestartsUnderIzarHaveStopped` |
+| `TestAProvenStartEndsAVouch` | `TestNoVouchPassesTheStartCheckOfAStartOrOfTheNext` |
+| Two cases in `lab/released/halted_test.go`: with no execution node, a vouch has the key that is not halted sign | Neither key signs |
+| `TestAVouchNeedsAViewOrTheFlag` | `TestAVouchIsRefusedBesideASwitchThatTheDiskHasNotFollowed` |
+
+**What is left.** The member's node names a source under one that the disk has forgotten, and its next vote surrounds the forgotten one. The model finds that after 24,513 states.
 
 **Proof that the rest has no fix.** Nothing finalises, and C is dead.
 
@@ -21,5 +36,8 @@ In `model/keeper`, vouches for any disk give no double vote in 539,990 states. W
 - *Run 2.* Their nodes name the source 4 in epoch 5, and they sign that with L. They are restored to epoch 4, their nodes go back to the source 1, and they get the same vouches. L lies that nothing was signed.
 
 A and B have the same disks, clocks, nodes and messages in both, so they sign the source 1 in both. To refuse in both takes the command away, and leaves a lock-out with no end but finality.
+
+That run needs the chain's source to *fall*, from 4 to 1, at the restored members' nodes. On a chain that has justified 4, that takes a reorg past a justified checkpoint, or nodes that lie or are restored too.
+So one narrowing is left, and is not built: refuse a vouch while f + 1 other members report a higher source than it would allow. One of them is honest, and has seen a chain that has justified more. It would not close run 2, where the only witnesses are restored, and a member that is merely fenced reports a high source too.
 
 **Tests.** `TestARestoredDiskThatIsVouchedForVotesOnce`, and the mutant `vouch-owns-the-start-epoch`. Expected to fail: `TestARestoredDiskThatIsVouchedForSurroundsNoVote`.

@@ -16,32 +16,29 @@ const walks = 100_000
 
 func TestNoGenerationSignsBesideALaterOne(t *testing.T) {
 	for name, weakened := range map[string]rules{
-		"the rules":          {},
-		"noStartCheck":       {noStartCheck: true},
-		"lateShareCleared":   {lateShareCleared: true},
-		"onlyLastSwitch":     {onlyLastSwitch: true},
-		"storedPlanClears":   {storedPlanClears: true},
-		"adoptedPlanClears":  {adoptedPlanClears: true},
-		"limitByWallClock":   {limitByWallClock: true},
-		"fewPlans":           {fewPlans: true},
-		"proofClears":        {proofClears: true},
-		"proofMovesView":     {proofMovesView: true},
-		"proofMovesPlans":    {proofMovesPlans: true},
-		"poolVouchClears":    {poolVouchClears: true},
-		"vouchForStoreAlone": {vouchForStoreAlone: true},
-		"passOutlastsLimit":  {passOutlastsLimit: true},
-		"passByAnyPlan":      {passByAnyPlan: true},
-		"false vouches":      {falseVouches: true},
-		"passOutlastsVouch":  {falseVouches: true, passOutlastsVouch: true},
-		"stale nodes":        {staleNodes: true},
-		"believesOldState":   {staleNodes: true, believesOldState: true},
-		"believesRefusal":    {staleNodes: true, believesRefusal: true},
-		"checksApart":        {staleNodes: true, checksApart: true},
+		"the rules":         {},
+		"noStartCheck":      {noStartCheck: true},
+		"lateShareCleared":  {lateShareCleared: true},
+		"onlyLastSwitch":    {onlyLastSwitch: true},
+		"storedPlanClears":  {storedPlanClears: true},
+		"adoptedPlanClears": {adoptedPlanClears: true},
+		"limitByWallClock":  {limitByWallClock: true},
+		"fewPlans":          {fewPlans: true},
+		"proofClears":       {proofClears: true},
+		"proofMovesView":    {proofMovesView: true},
+		"proofMovesPlans":   {proofMovesPlans: true},
+		"vouchClears":       {vouchClears: true},
+		"passOutlastsLimit": {passOutlastsLimit: true},
+		"passByAnyPlan":     {passByAnyPlan: true},
+		"stale nodes":       {staleNodes: true},
+		"believesOldState":  {staleNodes: true, believesOldState: true},
+		"believesRefusal":   {staleNodes: true, believesRefusal: true},
+		"checksApart":       {staleNodes: true, checksApart: true},
 	} {
 		for f := 1; f <= 2; f++ {
 			t.Run(fmt.Sprintf("%s, f=%d", name, f), func(t *testing.T) {
 				t.Parallel()
-				r, isControl := weakened, weakened != rules{falseVouches: weakened.falseVouches, staleNodes: weakened.staleNodes}
+				r, isControl := weakened, weakened != rules{staleNodes: weakened.staleNodes}
 				r.f = f
 				var signing [generations]int
 				for seed := range uint64(walks) {

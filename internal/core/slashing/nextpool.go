@@ -10,5 +10,4 @@ func (g *Guard) ForgetGenerations(keys cluster.Keys) {
 	cluster.DeleteGenerations(g.adopted, keys)
 	cluster.DeleteGenerations(g.lowestSources, keys)
 	cluster.DeleteGenerations(g.peersPlanned, keys)
-	cluster.DeleteGenerations(g.vouches, keys)
 }

@@ -22,8 +22,6 @@ type Evidence struct {
 
 	// PeersPlanned says that 2f+1 other members have reported a plan for one epoch after the start's.
 	PeersPlanned bool
-	// Vouched says that a person has vouched for the disk. KnewOfSwitch says that the status then showed the generation's end.
-	Vouched, KnewOfSwitch bool
 
 	// HasPlan says that the store has the generation's own plan for PlannedIn, written while past the start check.
 	// That pass rested on the view of a start in PassedIn.
@@ -45,7 +43,6 @@ const (
 	PassedByPlans
 	PassedByViews
 	PassedByKeeper
-	PassedByVouch
 )
 
 // Verdict is the result of a generation's start check.
@@ -67,8 +64,6 @@ func (e Evidence) Verdict() Verdict {
 		return Verdict{Reason: PassedByViews}
 	case e.keepsPass():
 		return Verdict{Reason: PassedByKeeper}
-	case e.Vouched && (e.KnewOfSwitch || !e.Ended):
-		return Verdict{Reason: PassedByVouch}
 	case e.Ended:
 		return Verdict{Reason: EndedBySwitch}
 	case !e.HasView:
@@ -86,7 +81,7 @@ func (e Evidence) keepsPass() bool {
 // restsOn returns the epoch of the earliest start on whose view a pass rests, or zero if it rests on none.
 func (e Evidence) restsOn(start duty.Epoch) duty.Epoch {
 	switch {
-	case e.PeersPlanned || e.KnewOfSwitch:
+	case e.PeersPlanned:
 		return 0
 	case e.keepsPass():
 		return min(start, e.PassedIn)
@@ -108,6 +103,5 @@ func (v Verdict) String() string {
 		PassedByPlans:  "passed by the peers' plans",
 		PassedByViews:  "passed by the views",
 		PassedByKeeper: "passed by the keeper",
-		PassedByVouch:  "passed by a vouch",
 	}[v.Reason]
 }

@@ -13,7 +13,6 @@ func TestTheVerdictNamesOneReason(t *testing.T) {
 	viewed := func(e *evidence) { e.HasView, e.Agreed = true, 2 }
 	ended := func(e *evidence) { e.HasView, e.Ended, e.EndsIn = true, true, 6 }
 	kept := func(e *evidence) { e.HasPlan, e.PlannedIn, e.PassedIn, e.Revoked = true, 9, 7, 5 }
-	vouched := func(e *evidence) { e.Vouched = true }
 	planned := func(e *evidence) { e.PeersPlanned = true }
 	type changes = []func(*evidence)
 	for i, c := range []struct {
@@ -32,10 +31,7 @@ func TestTheVerdictNamesOneReason(t *testing.T) {
 		{changes{kept, ended}, "ended by a switch that is due"},
 		{changes{kept, ended, func(e *evidence) { e.EndsIn = 7 }}, "passed by the keeper"},
 		{changes{kept, ended, func(e *evidence) { e.PassedIn = 4 }}, "passed by the keeper"},
-		{changes{vouched}, "passed by a vouch"},
-		{changes{vouched, ended}, "ended by a switch that is due"},
-		{changes{vouched, ended, func(e *evidence) { e.KnewOfSwitch = true }}, "passed by a vouch"},
-		{changes{viewed, kept, vouched, planned, func(e *evidence) { e.HasPool = false }}, "has no pool"},
+		{changes{viewed, kept, planned, func(e *evidence) { e.HasPool = false }}, "has no pool"},
 	} {
 		e := evidence{HasPool: true, Members: 4, Revoked: math.MaxUint64}
 		for _, change := range c.changes {

@@ -13,8 +13,8 @@ func TestAnAbsenceIsOwedOnlyAnEpochThatNoCopyCanOwn(t *testing.T) {
 			f.fault(i+1, scenario.Pause, at(4, -beforeEdgeMS), at(4, 900))
 			f.faults[i].Only = scenario.OnlyWorker
 		}
-		f.miss(6, vote(2))
-		f.miss(7, vote(3))
+		f.miss(2, vote(6))
+		f.miss(3, vote(7))
 		f.expect(want...)
 	}
 }

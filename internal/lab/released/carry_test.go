@@ -54,7 +54,7 @@ func TestNeitherFreshFoldersNorAVouchSignBeforeTheMigration(t *testing.T) {
 				defer r.startForAWhile(released.Operators...)()
 				r.expectEveryKeyToAwaitTheMigration()
 				for _, name := range released.Operators {
-					r.must(r.monitorOf(name).VouchDespiteSwitch(r.ctx))
+					r.must(r.monitorOf(name).Vouch(r.ctx))
 				}
 				r.expectEveryKeyToAwaitTheMigration()
 			})

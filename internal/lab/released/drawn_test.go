@@ -262,7 +262,7 @@ func (h *history) vouch() {
 	time.Sleep(epoch)
 	for _, name := range everybody {
 		if client, err := monitor.FindOver(h.host, h.Path(name, operator.StatusFile)); err == nil && !h.machines[name].restored {
-			err := pick(h, client.Vouch, client.VouchDespiteSwitch)(h.ctx)
+			err := client.Vouch(h.ctx)
 			h.tell(map[bool]string{true: "a vouch is taken", false: "a vouch is refused"}[err == nil], name)
 		}
 	}

@@ -105,7 +105,8 @@ func TestMembersThatRestartWhileIzarsChainLacksTheirBlocksAreCleared(t *testing.
 }
 
 // The first restarts cost the period's blocks, and the second ones fall into that gap. The next period begins in slot 16.
-func TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped(t *testing.T) {
+// The members cannot tell this chain from a fork on which they have handed over.
+func TestNoVouchStartsAChainThatRestartsUnderIzarHaveStopped(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{Allow: []audit.Rule{audit.Liveness}, Scenario: `{validators: 4, slots: 26, slots_per_epoch: 2,
   gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0, own_blocks: true, proposal_share: 1, block_kb: 4, spare_ceremonies: true}`}
@@ -125,19 +126,14 @@ func TestOneVouchStartsAChainThatRestartsUnderIzarHaveStopped(t *testing.T) {
 		n.Operator(2).Restart(time.Second)
 		n.ExpectNoneLanded(12, 20)
 
-		if n.Operator(1).Monitor().VouchDespiteSwitch(n.T.Context()) == nil {
+		if vouch(n, 1) == nil {
 			n.T.Error("a vouch for an emptied store was taken")
 		}
-		expectAdvice(1, "Have a member whose store was never lost run `splitkey vouch`")
 		expectAdvice(2, "blocks in half of the slots")
-		expectAdvice(2, "`splitkey vouch` ends it too")
-		if vouch(n, 2) == nil {
-			n.T.Error("a vouch with no view and no flag was taken")
-		}
-		if err := n.Operator(2).Monitor().VouchDespiteSwitch(n.T.Context()); err != nil {
+		if err := vouch(n, 2); err != nil {
 			n.T.Fatal(err)
 		}
-		n.ExpectAllLanded(22, 26)
+		n.ExpectNoneLanded(22, 26)
 	})
 }
 

@@ -121,7 +121,7 @@ func TestCrashesWhileIzarsChainLacksItsBlocksNeedNoVouch(t *testing.T) {
 	})
 }
 
-func TestAProvenStartEndsAVouch(t *testing.T) {
+func TestNoVouchPassesTheStartCheckOfAStartOrOfTheNext(t *testing.T) {
 	t.Parallel()
 	const scenario = "{validators: 4, slots_per_epoch: 4, slots: 32, proposal_share: 0, events: [{at: 1, do: execution_down, who: all}]}"
 	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
@@ -129,9 +129,9 @@ func TestAProvenStartEndsAVouch(t *testing.T) {
 		restartAll(n, 1, 2, 3)
 		n.RunTo(13)
 		for _, o := range n.Operators(1, 2, 3) {
-			must(0, o.Monitor().VouchDespiteSwitch(n.T.Context()))
+			must(0, o.Monitor().Vouch(n.T.Context()))
 		}
-		n.ExpectAllLanded(16, 22)
+		n.ExpectNoneLanded(16, 22)
 		crashWorkers(n, 1, 2, 3)
 		n.ExpectNoneLanded(28, 32)
 	})

@@ -117,12 +117,6 @@ func (c *Client) Vouch(ctx context.Context) error {
 	return err
 }
 
-// VouchDespiteSwitch is Vouch, also for validators that a pool's log has moved or stopped, or may have.
-func (c *Client) VouchDespiteSwitch(ctx context.Context) error {
-	_, err := c.call(ctx, http.MethodPost, vouchPath+"?"+despiteSwitchQuery)
-	return err
-}
-
 // Reload has the operator read its configuration file again. After an error, nothing has changed.
 func (c *Client) Reload(ctx context.Context) (Reloaded, error) {
 	return ask[Reloaded](ctx, c, http.MethodPost, reloadPath)

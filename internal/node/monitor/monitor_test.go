@@ -36,7 +36,7 @@ func (*fixed) Restart(context.Context) error { return nil }
 
 func (*fixed) CheckReach(context.Context) forwarder.Reach { return forwarder.Reach{} }
 
-func (*fixed) Vouch(context.Context, bool) error { return nil }
+func (*fixed) Vouch(context.Context) error { return nil }
 
 func (*fixed) Reload(context.Context) (Reloaded, error) { return Reloaded{}, nil }
 

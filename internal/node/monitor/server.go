@@ -27,7 +27,7 @@ type Operator interface {
 	Observe() Snapshot
 	Upcoming(context.Context) (engine.Upcoming, error)
 	Absences() *absences.Book
-	Vouch(ctx context.Context, despiteSwitch bool) error
+	Vouch(ctx context.Context) error
 	Reload(context.Context) (Reloaded, error)
 	Restart(context.Context) error
 	CheckReach(context.Context) forwarder.Reach
@@ -55,9 +55,7 @@ type Server struct {
 func Serve(over sockets.Network, address string, hosts []string, contactFile string, op Operator) (*Server, error) {
 	s := &Server{over: over, contactFile: contactFile, token: rand.Text()}
 	mux := routes(op)
-	mux.Handle("POST "+vouchPath, s.command(func(r *http.Request) (any, error) {
-		return nil, op.Vouch(r.Context(), r.URL.Query().Has(despiteSwitchQuery))
-	}, despiteSwitchQuery))
+	mux.Handle("POST "+vouchPath, s.command(func(r *http.Request) (any, error) { return nil, op.Vouch(r.Context()) }))
 	mux.Handle("POST "+reloadPath, s.command(func(r *http.Request) (any, error) { return op.Reload(r.Context()) }))
 	mux.Handle("POST "+restartPath, s.command(func(r *http.Request) (any, error) { return nil, op.Restart(r.Context()) }))
 	mux.Handle("POST "+canStopPath, s.command(func(r *http.Request) (any, error) {

@@ -183,7 +183,7 @@ var (
 		cause: "uncleared", severity: Warning, effect: blocking, title: "Members await the start check",
 		text: "has not ruled out that its disk is from before a resharing or a stop, and does not attest",
 		fix: "It needs its own execution node, and the same view of the log from 2f other members. So bring back members " +
-			"that are down, and have each run `splitkey doctor`. No vouch of the pool clears a member.",
+			"that are down, and have each run `splitkey doctor`. No vouch clears a member.",
 	})
 	uncarried = define(kind{
 		cause: "awaits_migration", severity: Warning, effect: blocking, title: "Members await the pool's migration",
