@@ -30,7 +30,7 @@ The pass now changes the vault's fingerprint, so the status asks for a backup. T
 **Cost.** None in duties, unless all but f of a key's members go back to before their check after it has voted. The key then waits for a second import, which needs the keystore: about three epochs until the status says so, and then the import's own time.
 A vote that no block took stays invisible to a member that missed its epoch. Members on v0.3.1 still take denials, but their verdicts are not firm, so it takes 2f + 1 of them.
 
-**Model.** `model/chainlog/latesightings.go` now always lets the witness be restored, and `takesDenials` is a control. No test had run that model: `TestLateSightings` does.
+**Model.** `model/chainlog/latesightings.go` now always lets the witness be restored, and `takesDenials` is a control.
 
 | Test that demanded the unsafe rule | Now |
 |---|---|
