@@ -47,7 +47,7 @@ var labOrder = []string{
 	"lab/interop", "lab/mutants", "lab/virtual", "lab/reconcile", "lab/released", "lab/devnet", "lab/devnet/machine",
 	"lab/devnet/parcel", "lab/packets", "lab/softtpm", "lab/tekuproxy", "lab/histories", "lab/sim", "lab/memdisk",
 	"lab/adversary", "lab/cheat", "lab/repeater", "lab/faults", "lab/dealer", "lab/chain", "lab/ledger", "lab/uplink",
-	"lab/memnet", "lab/report", "lab/audit", "lab/record", "lab/builders", "lab/scenario", "lab/ethspec", "lab/testsummary", "lab/catalog",
+	"lab/memnet", "lab/report", "lab/audit", "lab/record", "lab/builders", "lab/scenario", "lab/ethspec", "lab/testrun", "lab/catalog",
 	"lab/known", "lab/oldlog", "lab/earner", "lab/testpool", "lab/samples", "lab/reference", "lab/allocation",
 	"lab/vectors", "lab/tier",
 }

@@ -3,6 +3,7 @@ package ifma
 // Package tbls compares every result with blst's.
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,16 +22,24 @@ func read(t *testing.T, name string) string {
 	return string(text)
 }
 
-func runGo(t *testing.T, environment string, args ...string) string {
+// runGo keeps the two outputs apart, since the Go tool reports its downloads on the second.
+func runGo(t *testing.T, environment string, args ...string) (stdout, stderr string, err error) {
+	var out, said strings.Builder
 	command := exec.CommandContext(t.Context(), "go", args...)
-	command.Env = append(os.Environ(), strings.Fields(environment)...)
-	output, _ := command.CombinedOutput() // each caller looks for what success prints
-	return string(output)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), strings.Fields(environment)...), &out, &said
+	if err = command.Run(); err != nil {
+		err = fmt.Errorf("go %s: %w\n%s", strings.Join(args, " "), err, &said)
+	}
+	return out.String(), said.String(), err
 }
 
 func TestTheKernelsAreWhatTheGeneratorPrints(t *testing.T) {
 	tier.Toolchain(t)
-	if runGo(t, "", "run", "generate.go") != read(t, "kernels_amd64.s") {
+	printed, _, err := runGo(t, "", "run", "generate.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if printed != read(t, "kernels_amd64.s") {
 		t.Error("run `go generate` here")
 	}
 }
@@ -62,7 +71,11 @@ func TestNoKernelBranchesOrIndexesOnAValue(t *testing.T) {
 func TestTheChoiceOfAnEntryOnlyShiftsAndMasks(t *testing.T) {
 	tier.Toolchain(t)
 	// A new -D forces a compile. The build cache may hold the package without its listing.
-	_, listing, _ := strings.Cut(runGo(t, "GOARCH=amd64", "build", "-gcflags=-S -D="+t.TempDir(), "."), "ifma.choose STEXT")
+	_, listing, err := runGo(t, "GOARCH=amd64", "build", "-gcflags=-S -D="+t.TempDir(), ".")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, listing, _ = strings.Cut(listing, "ifma.choose STEXT")
 	listing, _, _ = strings.Cut(listing, " STEXT")
 	instructions := regexp.MustCompile(`(?m)\.go:\d+\)\t(.*)$`).FindAllStringSubmatch(listing, -1)
 	plain := regexp.MustCompile(`^((TEXT|FUNCDATA|PCDATA|RET).*|(MOV|SHR|SAR|SHL|AND|OR|XOR|NEG|XCHG)[LQ]\t[^(]*|NOP)$`)
@@ -79,7 +92,7 @@ func TestTheChoiceOfAnEntryOnlyShiftsAndMasks(t *testing.T) {
 // The formulas run as a program of their own, on stand-ins for the kernels.
 func TestNoValueCanOverflow(t *testing.T) {
 	tier.Toolchain(t)
-	follow := func(old, planted string) string {
+	follow := func(old, planted string) (string, error) {
 		changes := strings.NewReplacer("package ifma", "package main", "&factors[0]", "factors", old, planted)
 		dir, args := t.TempDir(), []string{"run"}
 		for _, name := range []string{"field.go", "curve.go", "comb.go", "pairing.go", "testdata/bounds.go.txt"} {
@@ -88,12 +101,13 @@ func TestNoValueCanOverflow(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		return runGo(t, "", args...)
+		_, said, err := runGo(t, "", args...) // println and panic both write there
+		return said, err
 	}
-	if said := follow("u, 216)", "u, 216)"); !strings.Contains(said, "all bounds hold") {
-		t.Error(said)
+	if said, err := follow("u, 216)", "u, 216)"); err != nil || !strings.Contains(said, "all bounds hold") {
+		t.Error(said, err)
 	}
-	if said := follow("u, 216)", "u, 215)"); !strings.Contains(said, "a bound does not hold") {
+	if said, err := follow("u, 216)", "u, 215)"); err == nil || !strings.Contains(said, "a bound does not hold") {
 		t.Errorf("with too little room planted: %s", said)
 	}
 }

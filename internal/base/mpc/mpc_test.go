@@ -147,11 +147,11 @@ func TestBatchesAreThoseOfTheClearHash(t *testing.T) {
 func eachLie[T any](t *testing.T, member func(Group) (T, error), judge func(map[txmss.Seat]T)) {
 	var counts [4][4]int
 	honestly(t, func(from, to txmss.Seat, _ int, _ []byte) { counts[from][to]++ }, member)
-	lies := 0
+	lies, bits := 0, rand.New(rand.NewPCG(1, 0))
 	for i := range txmss.Seat(16) {
 		liar, victim := i/4, i%4
 		for wrong := range counts[liar][victim] {
-			bit := rand.Int()
+			bit := bits.Int()
 			results, errs := together(func(from, to txmss.Seat, nth int, message []byte) {
 				if from == liar && to == victim && nth == wrong {
 					message[bit/8%len(message)] ^= 1 << (bit % 8)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // Node 1 knows the frames that begin with N and with 0xff. Node 2 comes back as one release after another.
@@ -56,6 +57,7 @@ func TestANewFrameGoesOnlyToAProcessThatHasAnnouncedIt(t *testing.T) {
 }
 
 func TestOfTwoProcessesOnlyTheOneThatKnowsAFrameGetsIt(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	a, later, earlier := newNode(t, 1), newNode(t, 2), newNode(t, 2)
 	a.cfg.NewTags, later.cfg.NewTags = []byte("N"), []byte("N")

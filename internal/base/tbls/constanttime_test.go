@@ -45,18 +45,22 @@ func TestTheTableTakesConstantTime(t *testing.T) {
 		}
 		program := filepath.Join(dir, "check")
 		compile("-g", "-I.", "-o", program, "testdata/constanttime.c", comb, server, assembly)
-		findings := output(t, "valgrind", "--quiet", program)
+		findings := output(t, "valgrind", "--quiet", "--log-fd=1", program)
 		if c.finding == "" && findings != "" || !strings.Contains(findings, c.finding) {
 			t.Errorf("comb.c %s: want the finding %q, and got:\n%s", c.name, c.finding, findings)
 		}
 	}
 }
 
+// output leaves out standard error, where the Go tool reports its downloads.
 func output(t *testing.T, command ...string) string {
 	t.Helper()
-	text, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput()
+	var said strings.Builder
+	process := exec.CommandContext(t.Context(), command[0], command[1:]...)
+	process.Stderr = &said
+	text, err := process.Output()
 	if err != nil {
-		t.Fatalf("%s: %v\n%s", strings.Join(command, " "), err, text)
+		t.Fatalf("%s: %v\n%s%s", strings.Join(command, " "), err, text, &said)
 	}
 	return string(text)
 }

@@ -83,15 +83,17 @@ func warmHeap(bytes int) {
 	runtime.GC()
 }
 
+// Stretch derives a vault's key. It is a variable for the tests that open the same stored vaults a thousand times.
+var Stretch = func(password []byte, salt [16]byte, cost Cost) []byte {
+	if cost != Light {
+		warmHeap(int(cost.KiB) << 10)
+		defer debug.FreeOSMemory() // or an operator would keep five times the memory that it needs
+	}
+	return argon2.IDKey(password, salt[:], uint32(cost.Passes), cost.KiB, cost.Lanes, 32)
+}
+
 func (d derivation) cipher(password []byte) (cipher.AEAD, error) {
-	if d.Cost != Light {
-		warmHeap(int(d.Cost.KiB) << 10)
-	}
-	key := argon2.IDKey(password, d.Salt[:], uint32(d.Cost.Passes), d.Cost.KiB, d.Cost.Lanes, 32)
-	if d.Cost != Light {
-		debug.FreeOSMemory() // or an operator would keep five times the memory that it needs
-	}
-	block, err := aes.NewCipher(key)
+	block, err := aes.NewCipher(Stretch(password, d.Salt, d.Cost))
 	if err != nil {
 		return nil, err
 	}

@@ -51,9 +51,10 @@ func (c *committee) endWith(certificates [4]*izarkey.Certificate) {
 func TestALieAtEachStepIsCaughtAndCostsOneMeeting(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
+	bits := rand.New(rand.NewPCG(1, 0))
 	for step := range steps(t) {
 		for liar := range txmss.Seat(4) {
-			c, victim, bit := newCommittee(t, 1), (liar+1+txmss.Seat(step%3))%4, rand.Int()
+			c, victim, bit := newCommittee(t, 1), (liar+1+txmss.Seat(step%3))%4, bits.Int()
 			certificates, errs := c.meet(func(from, to txmss.Seat, stream, nth int, payload []byte) bool {
 				if from == liar && to == victim && stream == parties && nth == step {
 					payload[bit/8%len(payload)] ^= 1 << (bit % 8)

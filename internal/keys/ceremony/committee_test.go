@@ -46,7 +46,7 @@ func newCommittee(t testing.TB, leaves uint32) *committee {
 		order.Members = append(order.Members, manifest.KeyOf(identities[seat]))
 	}
 	for seat, identity := range identities {
-		c.members[seat] = must(Begin(Config{filepath.Join(dir, string(rune('a'+seat))), identity, background.NewProcessors(), time.Now}, order))
+		c.members[seat] = must(Begin(Config{filepath.Join(dir, string(rune('a'+seat))), identity, background.NewProcessors(), stoppedClock}, order))
 	}
 	return c
 }
@@ -176,3 +176,5 @@ func (c *committee) makeAllButForget() {
 	}
 	c.restart()
 }
+
+func stoppedClock() time.Time { return time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC) }

@@ -46,10 +46,12 @@ func TestCertificatesOfThisBuildVerifyInTheNextBuild(t *testing.T) {
 	}
 
 	const tests = "TestNextBuild|TestEveryStoredStatementStillVerifies"
-	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-v", "-run", tests, ".")
-	output, err := command.CombinedOutput()
+	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-v", "-run", tests, ".")
+	var said strings.Builder
+	command.Stderr = &said
+	output, err := command.Output()
 	if err != nil {
-		t.Fatalf("the next build fails: %v\n%s", err, output)
+		t.Fatalf("the next build fails: %v\n%s%s", err, output, &said)
 	}
 	for name := range strings.SplitSeq(tests, "|") {
 		if !strings.Contains(string(output), "--- PASS: "+name) {

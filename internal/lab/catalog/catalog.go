@@ -46,6 +46,7 @@ type Test struct {
 // Deeds is what a test's code was seen to do.
 type Deeds struct {
 	Bubble        bool   // it enters virtual time
+	Abroad        bool   // it names a path outside its package, as to read a document, a scenario or the source
 	Clock, GoTool string // a place where it depends on the clock, and one where it runs the Go tool
 }
 
@@ -69,6 +70,7 @@ func Read(root string) ([]Test, error) {
 			t, err := m.describe(p, f)
 			tests, problems = append(tests, t), append(problems, err)
 		}
+		problems = append(problems, m.strayMarks(p)...)
 	}
 	return tests, errors.Join(problems...)
 }
@@ -196,6 +198,29 @@ func (d declaration) marks() (marks []mark) {
 		}
 	}
 	return marks
+}
+
+// strayMarks finds the marks that would count for nothing.
+func (m *module) strayMarks(p *pkg) (problems []error) {
+	for _, f := range p.files {
+		for _, d := range f.Decls {
+			function, is := d.(*ast.FuncDecl)
+			if !is {
+				continue
+			}
+			written := 0
+			for n := range ast.Preorder(function) {
+				if from, _ := f.imported(n); from == tierPackage {
+					written++
+				}
+			}
+			if written > len(declaration{function, f}.marks()) || written > 0 && function.Recv != nil {
+				problems = append(problems, fmt.Errorf("%s: a mark of lab/tier counts only among the first lines of a test or of a plain function, "+
+					"and not in a subtest, a branch or a method", m.fset.Position(function.Pos())))
+			}
+		}
+	}
+	return problems
 }
 
 // defaults returns the marks that tier.Default gives to the whole package.

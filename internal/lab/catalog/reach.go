@@ -5,29 +5,47 @@ import (
 	"fmt"
 	"go/ast"
 	"slices"
+	"strings"
 )
 
 // reach visits a declaration and all that it names, in its package's tests and in the lab.
 //
-// It knows no types. So if it is to follow methods, it takes each method of that name in the same package's tests.
+// It infers no types. So if it is to follow methods, it takes each method of that name whose type it has come across
+// in the same package's tests.
 func (m *module) reach(start declaration, methods bool, visit func(declaration)) {
-	seen := map[ast.Node]bool{start.node: true}
-	for queue := []declaration{start}; len(queue) > 0; queue = queue[1:] {
-		visit(queue[0])
-		functions, named := m.named(queue[0])
-		if methods {
-			functions = slices.Concat(functions, named)
+	seen := map[ast.Node]bool{}
+	var called []declaration
+	for queue := []declaration{start}; len(queue) > 0; {
+		d := queue[0]
+		queue = queue[1:]
+		if !seen[d.node] {
+			seen[d.node] = true
+			visit(d)
+			named, mayCall := m.named(d)
+			queue, called = append(queue, named...), append(called, mayCall...)
 		}
-		for _, d := range functions {
-			if !seen[d.node] {
-				seen[d.node] = true
-				queue = append(queue, d)
+		if len(queue) == 0 && methods {
+			for _, method := range called {
+				types := method.file.pkg.names[receiver(method.node.(*ast.FuncDecl))]
+				if !seen[method.node] && (len(types) == 0 || seen[types[0].node]) {
+					queue = append(queue, method)
+				}
 			}
 		}
 	}
 }
 
-// named returns the functions and variables that a declaration names, and the methods that it may call.
+// receiver returns the name of a method's type.
+func receiver(method *ast.FuncDecl) string {
+	for n := range ast.Preorder(method.Recv.List[0].Type) {
+		if name, is := n.(*ast.Ident); is {
+			return name.Name
+		}
+	}
+	return ""
+}
+
+// named returns the functions, variables and types that a declaration names, and the methods that it may call.
 func (m *module) named(d declaration) (functions, methods []declaration) {
 	if known, has := m.uses[d.node]; has {
 		return known[0], known[1]
@@ -86,6 +104,8 @@ func (m *module) observe(t *Test, d declaration) {
 				seen.Bubble = true
 			case slices.Contains(clockUsers[from], name) && d.file.isTest && seen.Clock == "":
 				seen.Clock = fmt.Sprintf("%s.%s at %s", from, name, m.fset.Position(n.Pos()))
+			case leadsUp(n), from == "internal/lab/reference":
+				seen.Abroad = true
 			case runsGo(n):
 				seen.GoTool = m.fset.Position(n.Pos()).String()
 			}
@@ -93,7 +113,13 @@ func (m *module) observe(t *Test, d declaration) {
 		})
 		m.deeds[d.node] = seen
 	}
-	t.Deeds = Deeds{t.Bubble || seen.Bubble, cmp.Or(t.Clock, seen.Clock), cmp.Or(t.GoTool, seen.GoTool)}
+	t.Deeds = Deeds{t.Bubble || seen.Bubble, t.Abroad || seen.Abroad, cmp.Or(t.Clock, seen.Clock), cmp.Or(t.GoTool, seen.GoTool)}
+}
+
+func leadsUp(n ast.Node) bool {
+	e, _ := n.(ast.Expr)
+	text, _ := stringOf(e)
+	return text == ".." || strings.HasPrefix(text, "../")
 }
 
 // runsGo reports a call with the word "go" and more arguments after it.
@@ -105,4 +131,15 @@ func runsGo(n ast.Node) bool {
 		}
 	}
 	return false
+}
+
+// Complaint says what is wrong with a test's tier, if anything. A test that enters virtual time is taken to stay there.
+func (t Test) Complaint() string {
+	switch {
+	case t.Clock != "" && !t.Bubble && t.Lane == Busy:
+		return "uses " + t.Clock + ". Run it in virtual time (synctest.Test), or begin it with tier.RealTime(t)"
+	case t.GoTool != "" && !t.Toolchain:
+		return "runs the Go tool at " + t.GoTool + ". Begin it with tier.Toolchain(t)"
+	}
+	return ""
 }

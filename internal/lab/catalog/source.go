@@ -12,7 +12,8 @@ import (
 	"strings"
 )
 
-const modulePath = "github.com/splitkey/splitkey/"
+// ModulePath begins the import path of each of our packages.
+const ModulePath = "github.com/splitkey/splitkey/"
 
 // module holds the code that serves the tests: their files, and the lab.
 type module struct {
@@ -27,7 +28,7 @@ type module struct {
 type pkg struct {
 	dir     string
 	files   []*file
-	names   map[string][]declaration // functions and variables
+	names   map[string][]declaration // functions, variables and types
 	methods map[string][]declaration
 }
 
@@ -38,7 +39,7 @@ type file struct {
 	imports map[string]string // by name; one of our own packages is given by its folder
 }
 
-// declaration is a function, a method or a variable.
+// declaration is a function, a method, a variable or a type.
 type declaration struct {
 	node ast.Node
 	file *file
@@ -85,7 +86,7 @@ func (m *module) parse(root, name string) error {
 		if spec.Name != nil {
 			as = spec.Name.Name
 		}
-		f.imports[as] = strings.TrimPrefix(imported, modulePath)
+		f.imports[as] = strings.TrimPrefix(imported, ModulePath)
 	}
 	f.pkg.add(f)
 	return nil
@@ -103,10 +104,15 @@ func (p *pkg) add(f *file) {
 			table[d.Name.Name] = append(table[d.Name.Name], declaration{d, f})
 		case *ast.GenDecl:
 			for _, spec := range d.Specs {
-				if value, is := spec.(*ast.ValueSpec); is {
-					for _, name := range value.Names {
-						p.names[name.Name] = append(p.names[name.Name], declaration{value, f})
-					}
+				var names []*ast.Ident
+				switch spec := spec.(type) {
+				case *ast.ValueSpec:
+					names = spec.Names
+				case *ast.TypeSpec:
+					names = []*ast.Ident{spec.Name}
+				}
+				for _, name := range names {
+					p.names[name.Name] = append(p.names[name.Name], declaration{spec, f})
 				}
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/cheat"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 var (
@@ -125,6 +126,7 @@ func addToTally(t *testing.T, r result) {
 
 // TestTally ends a sweep. It prints in how many histories each case came up.
 func TestTally(t *testing.T) {
+	tier.RealTime(t)
 	if *expected == 0 {
 		t.Skip("make histories runs this")
 	}

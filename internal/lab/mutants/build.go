@@ -120,7 +120,7 @@ type subject struct {
 
 func (s subject) command(program string, arguments ...string) *exec.Cmd {
 	command := exec.Command(filepath.Join(s.dir, program), arguments...)
-	command.Env = append(os.Environ(), plantedVariable+"="+s.planted, "RAPID_NOFAILFILE=1", "TMPDIR="+s.dir)
+	command.Env = append(os.Environ(), plantedVariable+"="+s.planted, "RAPID_SEED=1", "RAPID_NOFAILFILE=1", "TMPDIR="+s.dir)
 	return command
 }
 

@@ -33,15 +33,6 @@ func Origins() string {
 	return strings.Join(lines, "\n")
 }
 
-// SkipReason opens the message of each test that skips for want of the vectors.
-const SkipReason = "put the test vectors in ../shared/vectors"
-
-// Present reports whether the vectors lie beside the repository. If they do, no test may skip for want of them.
-func Present() bool {
-	_, err := os.Stat(root())
-	return err == nil
-}
-
 // Dir returns the folder of one set of vectors. With no vectors beside the repository, it skips the test.
 // With them, the test fails if this set is missing, or if the test skips later.
 func Dir(t testing.TB, set string) string {
@@ -52,7 +43,7 @@ func Dir(t testing.TB, set string) string {
 func dirIn(t testing.TB, root, set string) string {
 	t.Helper()
 	if _, err := os.Stat(root); err != nil {
-		t.Skipf("skipped: %s/%s to run this test", SkipReason, set)
+		t.Skipf("skipped: put the test vectors in ../shared/vectors/%s to run this test", set)
 	}
 	dir := filepath.Join(root, set)
 	if files, _ := os.ReadDir(dir); len(files) == 0 {

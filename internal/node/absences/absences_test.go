@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/samples"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 type id = cluster.OperatorID
@@ -129,6 +130,7 @@ func TestALaterAnswerTakesNothingFromAYes(t *testing.T) {
 }
 
 func FuzzFrame(f *testing.F) {
+	tier.RealTime(f)
 	f.Add(message{Question: 1}.frame())
 	f.Add(message{Answers: 1, Draw: 2, LeftMS: 3}.frame())
 	f.Fuzz(func(t *testing.T, frame []byte) {

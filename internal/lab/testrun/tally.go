@@ -1,7 +1,3 @@
-// Command testsummary turns the output of `go test -json` into what `make test` prints.
-//
-// With no argument it follows standard input, and prints each package's result and the output of each failed test.
-// Given the files of a whole run, it prints how many tests passed, failed and were skipped, and why they were skipped.
 package main
 
 import (
@@ -10,49 +6,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/lab/vectors"
 )
-
-func main() {
-	if err := run(os.Args[1:], os.Stdin, os.Stdout); err != nil {
-		fmt.Fprintln(os.Stderr, "testsummary:", err)
-		os.Exit(1)
-	}
-}
-
-func run(files []string, stdin io.Reader, stdout io.Writer) error {
-	t := &tally{output: map[test][]string{}, skipped: map[string][]string{}}
-	if len(files) == 0 {
-		return t.read(stdin, stdout)
-	}
-	for _, name := range files {
-		f, err := os.Open(name)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(t.read(f, io.Discard), f.Close()); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-	}
-	t.print(stdout)
-	return t.checkVectorSkips(vectors.Present())
-}
-
-// checkVectorSkips refuses a skip for want of vectors that are there.
-// Go's cache of test results can replay such a skip, because it does not watch files outside the repository.
-func (t *tally) checkVectorSkips(present bool) error {
-	for reason, names := range t.skipped {
-		if present && strings.HasPrefix(reason, vectors.SkipReason) {
-			return fmt.Errorf("%s was skipped, but the vectors are there: run `go clean -testcache`", names[0])
-		}
-	}
-	return nil
-}
 
 // test names a test or a subtest. With no Test, it stands for the package itself.
 type test struct{ Package, Test string }
@@ -67,12 +26,38 @@ const progressEvery = 10
 // tally counts tests and subtests alike.
 type tally struct {
 	output  map[test][]string // of the tests that have not ended
+	ended   map[test]bool
+	verbose bool
 	passed  int
 	failed  []test
 	skipped map[string][]string // the tests' names, by reason
 }
 
-// read counts the events of one `go test -json`, and writes to live what plain `go test` would print.
+func newTally() *tally {
+	return &tally{output: map[test][]string{}, ended: map[test]bool{}, skipped: map[string][]string{}}
+}
+
+func (t *tally) add(other *tally) {
+	t.passed += other.passed
+	t.failed = append(t.failed, other.failed...)
+	for reason, names := range other.skipped {
+		t.skipped[reason] = append(t.skipped[reason], names...)
+	}
+}
+
+// conclude fails a process that ended badly, or that left out a test which it was to run. After a crash, that is one failure.
+func (t *tally) conclude(pkg string, tests []string, err error, live io.Writer) {
+	missing := slices.DeleteFunc(slices.Clone(tests), func(name string) bool { return t.ended[test{pkg, name}] })
+	if len(missing) > 0 {
+		fmt.Fprintf(live, "--- FAIL: %d tests of %s did not run, such as %s\n", len(missing), pkg, missing[0])
+	}
+	if len(t.failed) == 0 && (err != nil || len(missing) > 0) {
+		fmt.Fprintf(live, "--- FAIL: %s ended with: %v\n", pkg, err)
+		t.failed = append(t.failed, test{Package: pkg})
+	}
+}
+
+// read counts the events of one `go test -json`, and writes to live the output of each failed test.
 func (t *tally) read(events io.Reader, live io.Writer) error {
 	for decoder := json.NewDecoder(events); ; {
 		var e struct {
@@ -85,9 +70,10 @@ func (t *tally) read(events io.Reader, live io.Writer) error {
 			return err
 		}
 		switch e.Action {
-		case "build-output":
-			fmt.Fprint(live, e.Output)
 		case "output":
+			if t.verbose {
+				fmt.Fprint(live, e.Output)
+			}
 			t.output[e.test] = append(t.output[e.test], e.Output)
 		case "pass", "fail", "skip":
 			t.end(e.test, e.Action, live)
@@ -98,22 +84,23 @@ func (t *tally) read(events io.Reader, live io.Writer) error {
 func (t *tally) end(ended test, result string, live io.Writer) {
 	output := t.output[ended]
 	delete(t.output, ended)
+	t.ended[ended] = true
 	switch {
 	case result == "fail":
 		if ended.Test == "" {
 			t.endUnfinished(ended.Package, live)
 		}
-		fmt.Fprint(live, strings.Join(output, ""))
-		// A package that did not build, or that crashed outside a test, counts as one failure.
+		if !t.verbose {
+			fmt.Fprint(live, strings.Join(output, ""))
+		}
+		// A package that crashed outside a test, counts as one failure.
 		if ended.Test != "" || !slices.ContainsFunc(t.failed, func(f test) bool { return f.Package == ended.Package }) {
 			t.failed = append(t.failed, ended)
 		}
-	case ended.Test == "" && result == "pass" && len(output) > 0:
-		fmt.Fprint(live, output[len(output)-1])
-	case ended.Test == "": // a package with no tests
+	case ended.Test == "":
 	case result == "pass":
 		t.passed++
-		if t.passed%progressEvery == 0 && strings.HasSuffix(ended.Package, "/e2e") {
+		if t.passed%progressEvery == 0 && ended.Package == endToEnd {
 			fmt.Fprintf(live, "%d tests with real processes have passed so far\n", t.passed)
 		}
 	default:
@@ -145,13 +132,15 @@ func skipReason(output []string) string {
 
 func (t *tally) print(w io.Writer) {
 	fmt.Fprintln(w)
-	skipped := 0
+	skipped, lacksVectors := 0, false
 	for _, reason := range slices.Sorted(maps.Keys(t.skipped)) {
 		names := t.skipped[reason]
-		skipped += len(names)
+		skipped, lacksVectors = skipped+len(names), lacksVectors || strings.Contains(reason, "test vectors")
 		fmt.Fprintf(w, "Skipped %d, such as %s: %s\n", len(names), slices.Min(names), reason)
 	}
-	fmt.Fprintf(w, "\n%s\n\n", vectors.Origins())
+	if lacksVectors {
+		fmt.Fprintf(w, "\n%s\n\n", vectors.Origins())
+	}
 	for _, failed := range t.failed {
 		fmt.Fprintln(w, "Failed:", failed)
 	}
