@@ -283,7 +283,7 @@ func TestPoolPageInAnOutageWithHostileNames(t *testing.T) {
 	for _, part := range []string{"h1", "#verdict", "#findings", "#operators", "#validators", "#rule"} {
 		b.see(part, markup)
 	}
-	b.see("#verdict", "(and 199 more)")
+	b.see("#verdict", "(and 197 more)")
 	b.press("#findings button", "Enter", enter)
 	b.see("#findings", "and 150 more")
 	b.inspect()

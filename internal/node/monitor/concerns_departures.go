@@ -37,7 +37,7 @@ func slashed(r *review) []Concern {
 		"Until the second signer is found, other keys may be at risk."
 	var indices []string
 	for _, index := range r.Slashed {
-		indices = append(indices, fmt.Sprint(index))
+		indices = append(indices, fmt.Sprint("index ", index))
 	}
 	return when(len(indices) > 0, fix, "%s SLASHED: %s", counted(len(indices), "validator is", "validators are"), firstFew(indices))
 }
