@@ -15,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/eth/request"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
@@ -48,7 +48,14 @@ func (p openPool) readStakes(ctx context.Context) (*requests.Chain, error) {
 		return nil, err
 	}
 	p.Progress("reading the chain's state", 0, len(validators))
-	chain, err := requests.Read(ctx, p.node, validators)
+	read := func() (*requests.Chain, error) {
+		chain, err := requests.Read(ctx, p.node, validators)
+		if err == nil {
+			_, chain.Public = p.Definition().Network.Known()
+		}
+		return chain, err
+	}
+	chain, err := read()
 	if err != nil || len(chain.Unnamed) == 0 {
 		return chain, err
 	}
@@ -59,7 +66,7 @@ func (p openPool) readStakes(ctx context.Context) (*requests.Chain, error) {
 	keyed := maps.Clone(names)
 	maps.DeleteFunc(keyed, func(_ tbls.PublicKey, name xmss.PublicKey) bool { return name == xmss.PublicKey{} })
 	p.node.KnowIzarKeys(func() (map[tbls.PublicKey]xmss.PublicKey, error) { return keyed, nil })
-	if chain, err = requests.Read(ctx, p.node, validators); err != nil {
+	if chain, err = read(); err != nil {
 		return nil, err
 	}
 	chain.Unnamed = slices.DeleteFunc(chain.Unnamed, func(key tbls.PublicKey) bool { _, isNamed := names[key]; return isNamed })
@@ -74,7 +81,14 @@ func (p openPool) readBeforeIzar(ctx context.Context) (*requests.Chain, error) {
 	if chain.Epoch >= chain.Izar {
 		return nil, fmt.Errorf("the Izar fork came in epoch %d, and registration is over: `splitkey pool status` shows what it has left", chain.Izar)
 	}
-	return chain, cmp.Or(chain.CheckCustomers(), chain.ReadRegistrations(ctx, p.node))
+	return chain, cmp.Or(chain.CheckCustomers(), p.readRegistrations(ctx, chain))
+}
+
+func (p openPool) readRegistrations(ctx context.Context, chain *requests.Chain) error {
+	if err := chain.ReadQueue(ctx, p.Execution); err != nil {
+		return err
+	}
+	return chain.ReadRegistrations(ctx, p.node)
 }
 
 // beforeIzar is withPool for work on the chain's stakes and registrations.
@@ -97,7 +111,7 @@ type plannedTarget struct {
 	Gwei      uint64                `json:"planned_gwei"`
 	HasKey    bool                  `json:"has_key"`
 	Sources   []duty.ValidatorIndex `json:"sources"`
-	Unwritten int                   `json:"unwritten"` // requests that the chain lacks
+	Unwritten int                   `json:"unwritten"` // requests that neither the chain nor the contract's queue has
 }
 
 type unplacedValidator struct {
@@ -109,10 +123,13 @@ type shownPlan struct {
 	Targets    []plannedTarget     `json:"targets"`
 	Unplaced   []unplacedValidator `json:"unplaced"`
 	NotOnChain int                 `json:"not_on_chain"`
+	// Contracts are the withdrawal addresses for which no wallet can send a transaction.
+	Contracts []duty.Address  `json:"contract_addresses"`
+	Queue     *requests.Queue `json:"queue"`
 }
 
-func showPlan(chain *requests.Chain, plan *requests.Plan) shownPlan {
-	shown := shownPlan{[]plannedTarget{}, []unplacedValidator{}, chain.Unknown}
+func showPlan(chain *requests.Chain, plan *requests.Plan, contracts []duty.Address) shownPlan {
+	shown := shownPlan{[]plannedTarget{}, []unplacedValidator{}, chain.Unknown, contracts, chain.Queue(0)}
 	for _, t := range plan.Targets {
 		sources := make([]duty.ValidatorIndex, len(t.Sources))
 		for i, source := range t.Sources {
@@ -134,17 +151,32 @@ func izarPlanCommand(o *poolOptions) *cobra.Command {
 		Short: "Show which validators are to get leanXMSS keys, and which are to be consolidated into them",
 		Long: `Each key takes hours or days to make, so the plan has as few as the cap allows, spread over the operators.
 A validator is only ever consolidated into one with the same withdrawal address. That happens at the fork: until then
-every validator must keep running. The plan follows from the chain and this folder's keys, and changes nothing.`,
+every validator must keep running. The plan follows from the chain and this folder's keys, and changes nothing.
+It names each withdrawal address that is a contract. Only that contract can register its validators.`,
 		Args: cobra.NoArgs,
 	}
 	capEther := capFlag(cmd)
+	// Lets a contract's owner begin before the other addresses do. Off, since a plan changes nothing, and `register` writes
+	// the same calls. Turn it on to hand them over. It gains nothing that could be measured: journal/decisions/izar-queue.md.
+	exports := cmd.Flags().Bool("export-calls", false, "also write the plain calls of each withdrawal address that is a contract, as \"register\" would")
+	terms := registrationFlags(cmd)
 	cli.Returns[shownPlan](cmd)
 	o.readOnlyFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("export-calls", "read-only")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		o.onlyReads = true
-		return o.beforeIzar(cmd, func(_ context.Context, p openPool, chain *requests.Chain) error {
+		o.onlyReads = !*exports
+		return o.beforeIzar(cmd, func(ctx context.Context, p openPool, chain *requests.Chain) error {
 			plan := chain.Plan(*capEther)
-			cli.Show(cmd, showPlan(chain, plan), func(_ *cobra.Command, shown shownPlan) { p.printIzarPlan(chain, shown, *capEther) })
+			contracts, err := plan.ContractAddresses(ctx, p.Execution)
+			if err != nil {
+				return err
+			}
+			if *exports {
+				if err := p.exportCalls(ctx, chain, plan, contracts, *terms); err != nil {
+					return err
+				}
+			}
+			cli.Show(cmd, showPlan(chain, plan, contracts), func(_ *cobra.Command, shown shownPlan) { p.printIzarPlan(chain, shown, *capEther) })
 			return checkPlaced(plan)
 		})
 	}
@@ -177,14 +209,20 @@ func (p openPool) printIzarPlan(chain *requests.Chain, plan shownPlan, capEther 
 		cli.Say(p.cmd, "and %d more; --json lists all.", more)
 	}
 	cli.Say(p.cmd, "The plan has %s, and %s.", cli.Counted(len(plan.Targets), "target"), cli.Counted(sources, "source"))
+	for _, address := range plan.Contracts {
+		cli.Say(p.cmd, "The withdrawal address %v is a CONTRACT. Ask its owner now whether it can call %v, as a Safe can; "+
+			"if not, Izar exits its validators. --export-calls writes those calls.", address, request.Registrations)
+	}
 	p.sayIzarsDate(chain)
+	sayQueue(p.cmd, plan.Queue)
 	switch {
+	case plan.Queue.State == requests.Closed:
 	case keyless > 0:
 		cli.Say(p.cmd, "Next: %s makes %s.", izarStep("create --planned", capEther), cli.Counted(keyless, "key"))
 	case unwritten > 0:
 		cli.Say(p.cmd, "Next: %s writes %s.", izarStep("register", capEther), cli.Counted(unwritten, "transaction"))
 	case len(plan.Targets) > 0:
-		cli.Say(p.cmd, "The chain has all of that. %s says whether it is final.", izarStep("check", capEther))
+		cli.Say(p.cmd, "The chain or its queue has all of that. %s says whether it is final.", izarStep("check", capEther))
 	}
 }
 
@@ -238,132 +276,4 @@ func (o *poolOptions) withKeylessTargets(
 		}
 		return cmp.Or(err, checkPlaced(plan))
 	})
-}
-
-func izarRegisterCommand(o *poolOptions) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "register",
-		Short: "Write the transactions by which the withdrawal addresses register the plan's keys and consolidations",
-		Long: `It writes only what the chain lacks or has wrong, and sends nothing. Registration opens with the Heze fork.
-A registration counts only if its LATEST write is final when Izar comes. So never send a file twice, or near the fork.
-` + aboutRequestFiles,
-		Args: cobra.NoArgs,
-	}
-	capEther := capFlag(cmd)
-	// Lets keys be registered on mainnet. Off, since the construction has no proof and has had no audit. Turn it on if being
-	// exited at Izar would be worse. It gains nothing that could be measured: journal/decisions/izar-registration.md.
-	accepted := cmd.Flags().Bool("accept-unaudited", false, "accept that threshold leanXMSS has had no audit; mainnet needs this")
-	// Lets a late pool register at all. Off, since a file from before that is still unsent would be written over. Turn it
-	// on if there is none. It gains nothing that could be measured: journal/decisions/izar-registration.md.
-	firstOnly := cmd.Flags().Bool("first-only", false,
-		fmt.Sprintf("write only for validators that have no registration; a public network needs this in the last %d epochs", requests.ClosingEpochs))
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			network := p.Definition().Network
-			if err := checkAccepted(network, *accepted); err != nil {
-				return err
-			}
-			_, isPublic := network.Known()
-			return p.register(ctx, *capEther, requests.Timing{Public: isPublic, FirstOnly: *firstOnly})
-		})
-	}
-	cli.Returns[requestsResult](cmd)
-	return cmd
-}
-
-func checkAccepted(network duty.Network, acceptsUnaudited bool) error {
-	if known, _ := network.Known(); known.Name == "mainnet" && !acceptsUnaudited {
-		return poolstate.ErrUnaudited
-	}
-	return nil
-}
-
-func (p openPool) register(ctx context.Context, capEther uint16, timing requests.Timing) error {
-	chain, err := p.readBeforeIzar(ctx)
-	if err != nil {
-		return err
-	}
-	chainID, err := p.Execution.ChainID(ctx)
-	if err != nil {
-		return err
-	}
-	plan := chain.Plan(capEther)
-	all, err := chain.Register(plan, chainID, timing)
-	if errors.Is(err, requests.ErrClosing) {
-		return fmt.Errorf("%w: if no earlier file is still to be sent, give --first-only", err)
-	} else if err != nil {
-		return err
-	}
-	cli.Return(p.cmd, requestsResult{})
-	if len(all) > 0 {
-		if err := p.writeRequests("izar", chainID, all); err != nil {
-			return err
-		}
-		cli.Say(p.cmd, "Keep their order: the chain ignores a source that comes before its target. Then run %s.", izarStep("check", capEther))
-	}
-	left := -len(all)
-	for _, t := range plan.Targets {
-		left += len(t.Unwritten)
-	}
-	switch keyless := len(plan.Keyless()); {
-	case keyless > 0:
-		return fmt.Errorf("%s must wait for %s: run %s, and then this again",
-			cli.Counted(left, "validator"), cli.Counted(keyless, "key"), izarStep("create --planned", capEther))
-	case plan.Unseen() != nil:
-		return fmt.Errorf("nothing is written for %v or its sources, since fewer than three of its members show that they can sign: "+
-			"see `splitkey pool status`, and run this again", plan.Unseen())
-	case left > 0:
-		return fmt.Errorf("--first-only leaves out %s: %s lists them", cli.Counted(left, "validator"), izarStep("check", capEther))
-	case len(all) == 0:
-		cli.Say(p.cmd, "The chain lacks nothing of the plan, so nothing was written.")
-	}
-	return checkPlaced(plan)
-}
-
-func izarCheckCommand(o *poolOptions) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "check",
-		Short: "Hold each registration on the chain against the pool's certificates, and say what Izar would do now",
-		Long: `It compares each key, VRF root and cap, and each source's withdrawal address with its target's.
-It fails unless every registration is right and final. It reads the node's whole state: some hundreds of MB on mainnet.`,
-		Args: cobra.NoArgs,
-	}
-	capEther := capFlag(cmd)
-	cli.Returns[requests.Forecast](cmd)
-	o.readOnlyFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		o.onlyReads = true
-		return o.beforeIzar(cmd, func(_ context.Context, p openPool, chain *requests.Chain) error {
-			forecast := chain.Forecast(*capEther)
-			cli.Show(cmd, forecast, func(cmd *cobra.Command, f requests.Forecast) {
-				printForecast(cmd, f)
-				p.sayIzarsDate(chain)
-			})
-			if forecast.Troubled > 0 {
-				return cli.Unhealthy.Errorf("the pool has %s not ready for Izar: %s says what to do",
-					cli.Counted(forecast.Troubled, "validator"), izarStep("plan", *capEther))
-			}
-			return nil
-		})
-	}
-	return cmd
-}
-
-func printForecast(cmd *cobra.Command, f requests.Forecast) {
-	const mostNamed = 3
-	for _, meaning := range requests.Fates {
-		count, named := f.Fates[meaning.Fate], 0
-		if count > 0 {
-			cli.Say(cmd, "%s would be %s.", cli.Counted(count, "validator"), meaning.Words)
-		}
-		for i := 0; i < len(f.Validators) && named < mostNamed && !meaning.Fate.IsWell(); i++ {
-			if v := f.Validators[i]; v.Fate == meaning.Fate {
-				cli.Say(cmd, "  %d  %v", v.Index, v.Key)
-				named++
-			}
-		}
-		if named > 0 && count > named {
-			cli.Say(cmd, "  and %d more; --json lists all.", count-named)
-		}
-	}
 }

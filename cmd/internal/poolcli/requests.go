@@ -108,7 +108,7 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, hei
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			chain, err := p.readStakes(ctx)
 			if err == nil && endsValidator && slices.ContainsFunc(chain.Stakes, func(s *requests.Stake) bool { return s.Renewal != nil }) {
-				err = chain.ReadRegistrations(ctx, p.node)
+				err = p.readRegistrations(ctx, chain)
 			}
 			if err != nil {
 				return err
@@ -118,7 +118,6 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, hei
 				return err
 			}
 			chain.Forget(stakes, *heir...)
-			_, chain.Public = p.Definition().Network.Known()
 			all, err := p.askEach(chain, stakes, ask)
 			if err == nil && len(all) > 0 {
 				err = p.priceAndWrite(ctx, kind, all, *fee)
@@ -212,6 +211,9 @@ func (p openPool) writeRequests(kind string, chainID uint64, all []requests.Requ
 		return err
 	}
 	n := isFirstInFolder
+	for _, path := range written.CallFiles {
+		cli.Say(p.cmd, "  %s (plain calls, for the owner of that contract)", path)
+	}
 	if written.Again {
 		n = isRepeat
 	} else if kind == requests.Withdrawals {

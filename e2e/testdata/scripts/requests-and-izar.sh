@@ -29,6 +29,11 @@ says 'create --planned` makes 1 key' pool izar plan
 refuses 'must wait for 1 key' pool izar register
 must pool izar create --planned --leaves 256 --width 2 $guardian
 send izar register
+lacks_backups() { pool izar check --read-only 2>&1 | grep -q 'fewer than three members have a backup'; }
+within 30 lacks_backups || fail "the check does not ask for backups"
+for who in alice bob; do must splitkey backup --dir $who $who.backup; done
+refuses 'v0.3.1: carol, dave' pool izar check
+must splitkey backup --dir carol carol.backup
 within 30 quietly pool izar check --read-only || fail "the registrations never become final"
 says 'lacks nothing' pool izar register
 says 'it would exit 0 validators' pool status

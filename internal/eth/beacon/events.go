@@ -185,8 +185,9 @@ func (f *follower) watchQuiet(ctx context.Context, n *node, heard <-chan duty.Sl
 
 // hear passes a head on, unless the node has not verified that block, is not in sync, or has lost our trust since the stream opened.
 func (f *follower) hear(ctx context.Context, n *node, h head) {
-	if f.noteVerified(n, h) {
-		return // the node announces the block again once its payload is valid
+	h, isNews := f.noteVerified(ctx, n, h)
+	if !isNews {
+		return
 	}
 	bounded, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()

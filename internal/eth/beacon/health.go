@@ -60,6 +60,7 @@ type health struct {
 	noLiveness bool // its last clear answer to a liveness request was a refusal
 
 	verified        verifiedBlock // see awaitingPayload
+	executed        duty.Root     // the last head that it has verified with its payload
 	preferenceTries int           // see owePreferences
 
 	events Events

@@ -85,8 +85,10 @@ type CeremonyStanding struct {
 	// Incomplete says that it has stored the key, but lacks the newest generation's secrets, or a sound table.
 	Incomplete bool `codec:"5,incomplete"`
 	// GoesOn says that its ceremony is not halted, so that it may be about to store the key.
-	GoesOn  bool `codec:"160,goes_on"`
-	Unknown codec.Unknown
+	GoesOn bool `codec:"160,goes_on"`
+	// BackedUp says that its last backup has its part of the key.
+	BackedUp bool `codec:"214,backed_up"`
+	Unknown  codec.Unknown
 }
 
 // DescribeLeaves says how many leaves are made, and how long the rest will take at the present speed.

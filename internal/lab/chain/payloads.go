@@ -58,11 +58,10 @@ func (v View) hasPayload(b block) bool { return v.world.payloadSeenAt(v.operator
 func (v View) HeadHasPayload() bool { return v.hasPayload(v.head()) }
 
 // executedAt returns when a node that executes payloads late is done with its head's: after a twelfth of a slot.
-// It has executed one that came with the block before it shows either.
 func (v View) executedAt() time.Duration {
 	w, b := v.world, v.head()
 	seen := w.payloadSeenAt(v.operator, b)
-	if seen == never || !w.underGloas(b.slot) || !w.measured(b.slot) || seen <= w.readyAt(v.operator, b) {
+	if seen == never || !w.underGloas(b.slot) || !w.measured(b.slot) {
 		return seen
 	}
 	return seen + milliseconds(w.plan.SlotMS)/12

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -128,13 +129,28 @@ func (s *server) consolidate(source duty.ValidatorIndex, targetName []byte, slot
 	}
 }
 
-// register is the rest of process_validator_pq_registration_request. The contract's queue waits for Heze.
+// closingEpochs is how long before Izar the registration contract closes, on a chain that leaves it open for as many.
+const closingEpochs = 1000
+
+func (w *World) calendar() ledger.Calendar {
+	if w.plan.HezeEpoch == nil {
+		return ledger.Calendar{Heze: math.MaxUint64}
+	}
+	heze := firstEpoch + duty.Epoch(*w.plan.HezeEpoch)
+	c := ledger.Calendar{Heze: w.firstSlotOf(heze)}
+	if w.plan.IzarEpoch != nil && w.IzarEpoch() > heze+2*closingEpochs {
+		c.Closes = w.firstSlotOf(w.IzarEpoch() - closingEpochs)
+	}
+	return c
+}
+
+// register is the rest of process_validator_pq_registration_request.
 func (s *server) register(v duty.ValidatorIndex, data []byte, slot duty.Slot) {
 	l := &s.requests
-	if _, exit := s.world.active.activeEpochs(v); exit != ethspec.Never || s.Plan.HezeEpoch == nil || l.upgraded {
+	if _, exit := s.world.active.activeEpochs(v); exit != ethspec.Never || l.upgraded {
 		return
 	}
-	r := pqRegistration{validator: v, target: v, slot: max(slot, s.world.firstSlotOf(firstEpoch+duty.Epoch(*s.Plan.HezeEpoch))+1)}
+	r := pqRegistration{validator: v, target: v, slot: slot}
 	if duty.Root(data) != (duty.Root{}) {
 		r.key, r.vrfRoot, r.capEther = xmss.PublicKey(data), vrf.Node(data[40:]), binary.BigEndian.Uint16(data[80:])
 		if !slices.ContainsFunc(l.registrations, func(other pqRegistration) bool { return other.validator != v && other.key == r.key }) {

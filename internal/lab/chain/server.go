@@ -206,6 +206,7 @@ func (s *server) begin(at time.Time) error {
 	s.start, s.chain, s.recorder, s.draft = start, chain, recorder, nil
 	spec := SpecOf(s.Plan)
 	spec.GenesisTime = uint32(genesis.Unix())
+	s.Ledger.SetCalendar(s.world.calendar())
 	s.Ledger.Begin(spec, consensus{s})
 	close(s.started)
 	return nil

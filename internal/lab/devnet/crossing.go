@@ -16,10 +16,12 @@ import (
 	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/devnet/machine"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/node/operator"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
@@ -61,6 +63,9 @@ func (c crossing) register(ctx context.Context) error {
 	if err := c.recordKeys(); err != nil {
 		return err
 	}
+	if err := c.backUp(); err != nil {
+		return err
+	}
 	sets, err := os.ReadDir(filepath.Join(dir, requests.Dir))
 	for _, set := range sets {
 		err = errors.Join(err, Send(ctx, c.chain, filepath.Join(dir, requests.Dir, set.Name(), requests.TransactionsFile), c.Out))
@@ -100,6 +105,24 @@ func (c crossing) insist(ctx context.Context, out io.Writer, words ...string) er
 			return err
 		}
 	}
+}
+
+// backUp has each operator that holds a key write the backup that `pool izar check` asks for.
+func (c crossing) backUp() error {
+	for _, id := range c.Plan.OperatorIDs() {
+		dir := record.OperatorDir(c.Dir, id)
+		if tables, _ := os.ReadDir(string(izarkey.TablesIn(dir))); len(tables) == 0 {
+			continue
+		}
+		password, err := readPassword(filepath.Join(dir, passwordFile))
+		if err == nil {
+			_, err = operator.BackUp(dir, dir+".backup", password)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // recordKeys gives the audit the keys that the members have certified.

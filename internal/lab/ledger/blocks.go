@@ -113,10 +113,11 @@ func (l *Ledger) build(parent *block, slot duty.Slot, offered []*transaction) *b
 	if l.consensus != nil {
 		b.time = l.clock.BlockTime(slot)
 	}
+	b.queues[registrationQueue].isClosed = l.calendar.isClosedIn(slot)
 	for gas := uint64(blockGas); ; {
 		i := slices.IndexFunc(offered, func(t *transaction) bool { return l.fits(t, b.state) })
 		if i < 0 || offered[i].Gas > gas {
-			b.queues, b.requests = b.queues.next(b.receipts)
+			b.queues, b.requests = b.queues.next(b.receipts, l.calendar.dequeuesIn(slot))
 			return l.register(b)
 		}
 		if b.state == parent.state {

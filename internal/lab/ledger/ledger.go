@@ -53,6 +53,7 @@ type Ledger struct {
 	funds    map[duty.Address]*big.Int // of the accounts that SetFunds has named
 	serial   uint64                    // makes hashes and accounts unique
 
+	calendar Calendar
 	holding  bool
 	missing  bool
 	finalCap *duty.Slot

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
+	contracts "github.com/splitkey/splitkey/internal/eth/request"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 )
 
@@ -143,6 +144,9 @@ func call(r *request) (any, error) {
 	}
 	if c, err := anchor.DecodeConfirmation(message.Data); err == nil && message.To == anchor.Factory {
 		return r.confirm(b, c)
+	}
+	if message.To == contracts.Registrations && len(r.Params) > 2 {
+		return r.readStorage(b, message)
 	}
 	o := b.state.run(r.ledger.environment(b), message.Call())
 	return data(o.answer), o.failure

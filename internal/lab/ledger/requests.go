@@ -26,7 +26,7 @@ const (
 var queueRules = [...]struct {
 	contract     duty.Address
 	most, target int
-}{{contracts.Withdrawals, 16, 2}, {contracts.Consolidations, 2, 1}, {contracts.Registrations, 1024, 1024}}
+}{{contracts.Withdrawals, 16, 2}, {contracts.Consolidations, 2, 1}, {contracts.Registrations, contracts.DequeuedPerBlock, 0}}
 
 // Request is a call that one of those contracts has taken.
 type Request struct {
@@ -38,10 +38,14 @@ type Request struct {
 type queues [len(queueRules)]struct {
 	waiting []Request
 	excess  int // raises the fee
+
+	// Of the registration contract only.
+	head     uint64
+	isClosed bool
 }
 
 // next returns the queues after a block with these receipts, and the requests that the block hands on.
-func (q queues) next(receipts []receipt) (_ queues, handed []Request) {
+func (q queues) next(receipts []receipt, dequeuesRegistrations bool) (_ queues, handed []Request) {
 	for i, rules := range queueRules {
 		waiting := slices.Clip(q[i].waiting)
 		for _, r := range receipts {
@@ -51,7 +55,13 @@ func (q queues) next(receipts []receipt) (_ queues, handed []Request) {
 		}
 		q[i].excess = max(q[i].excess+len(waiting)-len(q[i].waiting)-rules.target, 0)
 		taken := min(len(waiting), rules.most)
+		if i == registrationQueue && !dequeuesRegistrations {
+			taken = 0
+		}
 		handed, q[i].waiting = append(handed, waiting[:taken]...), waiting[taken:]
+		if q[i].head += uint64(taken); len(q[i].waiting) == 0 {
+			q[i].head = 0
+		}
 	}
 	return q, handed
 }
@@ -77,7 +87,7 @@ func runPaidRequest(call anchor.Call, size int, fee *big.Int) outcome {
 }
 
 func runRegistration(env environment, call anchor.Call) outcome {
-	if call.Value != 0 || len(call.Data) < atIzarBytes {
+	if call.Value != 0 || len(call.Data) < atIzarBytes || env.queues[registrationQueue].isClosed {
 		return outcome{failure: errReverted}
 	}
 	isConsolidation := duty.Root(call.Data[48:]) == duty.Root{}

@@ -108,11 +108,11 @@ func TestAnEnvelopeThatANodeHasButNeverImportsIsAMiss(t *testing.T) {
 	})
 }
 
-// The payloads come so that their execution spans the moment at which the votes are asked for.
+// The payloads come so that their execution spans the moment at which the votes are asked for. Some come with their blocks.
 func TestANodeThatExecutesTheSlotsPayloadStopsNothing(t *testing.T) {
 	t.Parallel()
 	scenario := gloasDay(`slots: 10, gloas_epoch: 0, proposal_share: 0, sync_committee: 2, payload_committee: 1, block_ms: [1500, 2900],
-payload_ms: [1, 400], network: {rtt_ms: [[10, 90], [90, 10]]}, dialects: [grandine]`)
+import_spread_ms: 300, payload_ms: [1, 400], network: {rtt_ms: [[10, 90], [90, 10]]}, dialects: [grandine]`)
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
 		n.RunTo(1)
 		early := len(n.Operator(1).Log())

@@ -15,6 +15,7 @@ func init() {
 		return keyapi.InTurn(func(validator tbls.PublicKey) (keyapi.CeremonyStanding, error) {
 			standing := pc.m.ceremonies.Show(pc.pool, pc.caller.key, validator)
 			standing.Incomplete = standing.Certificate != nil && pc.m.seats.IsIncomplete(pc.pool, validator)
+			standing.BackedUp = standing.Certificate != nil && pc.m.cfg.HasBackup != nil && pc.m.cfg.HasBackup(standing.Certificate.Key)
 			return standing, nil
 		})(q)
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/addressbook"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -21,7 +22,7 @@ import (
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
-// BackupNoteFile holds the fingerprint of the share database's last backup.
+// BackupNoteFile holds the fingerprint of the share database's last backup, and then a line for each leanXMSS key in that.
 const BackupNoteFile = "last-backup"
 
 // Backup is a copy of the vault that was written, and has been opened again.
@@ -282,7 +283,11 @@ func readBackup(path string, password vault.Password) (*sharedb.Contents, error)
 
 // NoteBackup notes that a backup holds these contents.
 func NoteBackup(dir string, contents *sharedb.Contents) error {
-	return disk.Save(filepath.Join(dir, BackupNoteFile), noteOf(contents.Fingerprint()))
+	note := noteOf(contents.Fingerprint())
+	for _, h := range contents.IzarKeys() {
+		note = fmt.Appendf(note, "%x\n", h.Certificate.Key[:])
+	}
+	return disk.Save(filepath.Join(dir, BackupNoteFile), note)
 }
 
 func forgetBackup(dir string) error { return os.RemoveAll(filepath.Join(dir, BackupNoteFile)) }
@@ -290,7 +295,14 @@ func forgetBackup(dir string) error { return os.RemoveAll(filepath.Join(dir, Bac
 // needsBackup reports whether the shares or the limits have changed since the last backup.
 func needsBackup(dir string, db *sharedb.DB) bool {
 	noted, _ := os.ReadFile(filepath.Join(dir, BackupNoteFile)) // with no note, there is no backup that we know of
-	return db.Contents().NeedsAnyBackup() && (noted == nil || !bytes.Equal(noted, noteOf(db.Fingerprint())))
+	return db.Contents().NeedsAnyBackup() && (noted == nil || !bytes.HasPrefix(noted, noteOf(db.Fingerprint())))
+}
+
+// hasBackupOf reports whether the last backup has our part of a leanXMSS key, whatever else has changed since.
+// The note of v0.3.1 names no key.
+func (o *operator) hasBackupOf(key xmss.PublicKey) bool {
+	noted, _ := os.ReadFile(filepath.Join(o.dir, BackupNoteFile)) // as in needsBackup
+	return bytes.Contains(noted, fmt.Appendf(nil, "\n%x\n", key[:])) || bytes.HasPrefix(noted, noteOf(o.shareDB.Fingerprint()))
 }
 
 func noteOf(fingerprint manifest.Digest) []byte { return fmt.Appendf(nil, "%x\n", fingerprint[:]) }

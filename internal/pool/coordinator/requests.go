@@ -123,7 +123,9 @@ func (p *Pool) addIzarKey(to *requests.Validator, v *validator, key *izarkeys.Ke
 	to.Renewal = &requests.Renewal{From: duty.Epoch(renewFrom), By: duty.Epoch(end), Worn: lineups.WhyWorn()}
 	if custody.Key != key.Certificate.Key {
 		custody.Holders, custody.Ready, custody.Lacking = 0, nil, cluster.Union(custody.Lacking, custody.Ready)
+		custody.BackedUp = nil
 	}
+	to.XMSSUnbacked = filter(to.Members, func(member cluster.OperatorID) bool { return !slices.Contains(custody.BackedUp, member) })
 	lacksTable := to.XMSS != nil && p.nobodyHasTable(&key.Certificate, custody)
 	lacksSecrets := custody.Answered-custody.Holders > txmss.Members-txmss.Threshold
 	isMoving := v.NextGeneration() > 1 && v.Newest().FirstEpoch >= p.State().EpochAt(time.Now()) // a newcomer may not have its part yet

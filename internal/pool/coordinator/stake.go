@@ -121,7 +121,7 @@ func (c *command) chooseTopUps(keys []tbls.PublicKey, gwei uint64) (*deposits.To
 // checkSignUnderIzar fails if the fork would put some validator's stake under a leanXMSS key of the pool that cannot sign.
 func (c *command) checkSignUnderIzar(validators []*validator, onChain map[tbls.PublicKey]beacon.ValidatorState) error {
 	chain, err := c.Chain(c.ctx)
-	if err != nil || c.State().EpochAt(time.Now()) < requests.ForkEpoch(chain, duty.Heze) {
+	if err != nil || !c.mayHaveRegistered(chain.RulesIn(c.State().EpochAt(time.Now()))) {
 		return err
 	}
 	staking, err := c.ConfirmedStaking(c.ctx)
@@ -138,7 +138,7 @@ func (c *command) checkSignUnderIzar(validators []*validator, onChain map[tbls.P
 	if len(barred) == 0 {
 		return nil
 	}
-	registrations, unread := c.Beacon.PQRegistrations(c.ctx)
+	registrations, unread := c.registrationsOf(c.ctx, c.State().InOrder())
 	states, err := c.OnChain(c.ctx, slices.Collect(maps.Keys(barred)))
 	if err = cmp.Or(unread, err); err != nil {
 		return fmt.Errorf("a leanXMSS key of the pool cannot sign, and we cannot tell whose stake Izar would put under it: %w", err)

@@ -237,6 +237,7 @@ type Custody struct {
 	// Ready say that they could sign with it. Lacking are the others that have answered.
 	Ready, Lacking []cluster.OperatorID
 	Bare           []cluster.OperatorID // those of the Lacking that have nothing of the key
+	BackedUp       []cluster.OperatorID // those that hold the key, and say that their last backup does
 }
 
 // Custodies asks each validator's newest members.
@@ -263,6 +264,8 @@ func (p Pool) Custodies(ctx context.Context, validators []*poolstate.Validator) 
 			}
 			if !slices.Contains(holders, member) {
 				custody.Bare = append(custody.Bare, member)
+			} else if c.standings[member].BackedUp {
+				custody.BackedUp = append(custody.BackedUp, member)
 			}
 		}
 		custodies[c.PublicKey] = custody

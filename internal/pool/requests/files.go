@@ -2,6 +2,7 @@ package requests
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -47,7 +48,8 @@ type Written struct {
 	Dir       string
 	Addresses int
 	Batches   int
-	Again     bool // an earlier command has written the same ones
+	CallFiles []string // one for each address that is a contract
+	Again     bool     // an earlier command has written the same ones
 }
 
 // Write saves requests as a list of transactions, and as batches for a Safe. The folder appears whole, and is named after
@@ -78,6 +80,11 @@ func Write(poolDir, kind string, chainID uint64, all []Request) (Written, error)
 		title := fmt.Sprintf("Splitkey %s, batch %d of %d", kind, i+1, len(batches))
 		err = os.WriteFile(filepath.Join(draft, name), encode(safeBatch(title, chainID, batches[i], time.Now())), 0o600)
 	}
+	for address, calls := range plainCalls(all) {
+		w.CallFiles = append(w.CallFiles, filepath.Join(w.Dir, CallsFile(address)))
+		err = cmp.Or(err, os.WriteFile(filepath.Join(draft, CallsFile(address)), encode(calls), 0o600))
+	}
+	slices.Sort(w.CallFiles)
 	if err == nil {
 		err = errors.Join(disk.Save(filepath.Join(draft, TransactionsFile), list), os.RemoveAll(w.Dir))
 	}
@@ -85,6 +92,27 @@ func Write(poolDir, kind string, chainID uint64, all []Request) (Written, error)
 		return w, err
 	}
 	return w, os.Rename(draft, w.Dir)
+}
+
+// CallsFile names the file with the calls that a contract must make.
+func CallsFile(contract duty.Address) string { return fmt.Sprintf("calls-%v.json", contract) }
+
+// plainCall is a request with nothing that belongs to a transaction or a wallet.
+type plainCall struct {
+	To    string         `json:"to"`
+	Value uint64         `json:"value,string"` // in wei
+	Data  execution.Data `json:"data"`
+	What  string         `json:"what"`
+}
+
+func plainCalls(all []Request) map[duty.Address][]plainCall {
+	calls := map[duty.Address][]plainCall{}
+	for _, r := range all {
+		if r.ByContract {
+			calls[r.From] = append(calls[r.From], plainCall{checksummed(r.To), r.Value, r.Data, r.What})
+		}
+	}
+	return calls
 }
 
 // ErrWrittenBefore says that another set has one of the same withdrawals.

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/base/txmss"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -35,6 +37,7 @@ const (
 	Leaving  Fate = "leaving" // it is exiting
 
 	NotFinal     Fate = "not_final"    // exited, unless its registration becomes final: wait
+	Queued       Fate = "queued"       // exited, unless its request leaves the contract's queue before that closes: wait
 	Unregistered Fate = "unregistered" // exited: run `pool izar plan`, `create` and `register`
 	// Exited, and its stake is locked for good: change its credentials from type 0x00, with its deposit's withdrawal key.
 	NoAddress Fate = "no_address"
@@ -100,6 +103,7 @@ var Fates = []FateMeaning{
 	{Dropped, "exited with stake: the fork drops a pending consolidation whose target has no key of its own"},
 	{Inactive, "exited: the chain consolidates only a source that is active by the fork"},
 	{DepositQueued, "left out: the first deposit still waits in the chain's queue, and no registration can come before it"},
+	{Queued, "exited: the request, or the target's, still waits in the contract's queue"},
 	{NotFinal, "exited: the registration, or the target's, is not final yet"},
 	{WrongVRFRoot, "left with another VRF root than the members', and so with no valid block"},
 	{WrongCap, "left with another balance cap than the plan's"},
@@ -120,7 +124,7 @@ func (f Fate) IsWell() bool {
 
 // Exits reports whether the fork would exit the validator while it still has stake.
 func (f Fate) Exits() bool {
-	return f == NotFinal || f == Unregistered || f == NoAddress || f == TargetUnfit || f == NoRoom || f == Inactive || f == Dropped
+	return f == Queued || f == NotFinal || f == Unregistered || f == NoAddress || f == TargetUnfit || f == NoRoom || f == Inactive || f == Dropped
 }
 
 // Verdict is one validator's fate.
@@ -129,6 +133,10 @@ type Verdict struct {
 	Index  duty.ValidatorIndex  `json:"index"`
 	Fate   Fate                 `json:"fate"`
 	Target *duty.ValidatorIndex `json:"target_index,omitempty"` // of a consolidation
+	// Place is that of its last request in the contract's queue, from 1 on. It is 0 once the latest block has taken that.
+	Place *uint64 `json:"queue_place,omitempty"`
+	// Unbacked are the members that show no backup of their part of its key, if fewer than three show one.
+	Unbacked []cluster.OperatorID `json:"unbacked,omitempty"`
 }
 
 // Count sums a forecast up.
@@ -143,6 +151,7 @@ type Count struct {
 type Forecast struct {
 	Count
 	NotOnChain int       `json:"not_on_chain"`
+	Queue      *Queue    `json:"queue,omitempty"`
 	Validators []Verdict `json:"validators"` // by index, and then the stranded ones
 }
 
@@ -228,12 +237,14 @@ func (u *upgrade) fate(s *Stake) Fate {
 		return WrongKey
 	case standing == survey.Unseen:
 		return KeyUnseen
-	case r.Slot > u.FinalSlot:
+	case r.Slot > u.FinalSlot && r.Slot != queuedSlot:
 		return NotFinal
 	case r.VRFRoot != s.XMSS.VRFRoot:
 		return WrongVRFRoot
 	case u.capEther != 0 && r.CapEther != u.capEther:
 		return WrongCap
+	case r.Slot > u.FinalSlot:
+		return Queued
 	}
 	return Crosses
 }
@@ -241,6 +252,10 @@ func (u *upgrade) fate(s *Stake) Fate {
 func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 	target := u.stake(r.Target)
 	isOurs := find(u.Stakes, r.Target) != nil
+	written := r.Slot
+	if u.isTarget(target) {
+		written = max(written, u.registered[r.Target].Slot)
+	}
 	switch {
 	case target.Credentials.Address() != s.Credentials.Address():
 		return GivenAway
@@ -252,7 +267,9 @@ func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 		return OtherCustomer
 	case u.leftOver[s.Index]:
 		return NoRoom
-	case max(r.Slot, u.registered[r.Target].Slot) > u.FinalSlot:
+	case written > u.FinalSlot && written == queuedSlot:
+		return Queued
+	case written > u.FinalSlot:
 		return NotFinal
 	case s.Activation > u.Izar:
 		return Inactive
@@ -264,7 +281,7 @@ func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 
 // Forecast holds each registration against the pool's certificates. A cap of zero means that any cap will do.
 func (c *Chain) Forecast(capEther uint16) Forecast {
-	f := Forecast{Count: Count{Fates: map[Fate]int{}}, NotOnChain: c.Unknown, Validators: make([]Verdict, len(c.Stakes))}
+	f := Forecast{Count: Count{Fates: map[Fate]int{}}, NotOnChain: c.Unknown, Queue: c.Queue(0), Validators: make([]Verdict, len(c.Stakes))}
 	if c.Izar != Undated {
 		f.Epoch = &c.Izar
 	}
@@ -274,6 +291,12 @@ func (c *Chain) Forecast(capEther uint16) Forecast {
 		f.Validators[i] = Verdict{Key: s.Key, Index: s.Index, Fate: fate}
 		if r := u.registered[s.Index]; r != nil && r.Target != s.Index {
 			f.Validators[i].Target = &r.Target
+		}
+		if place, isQueued := c.places[s.Index]; isQueued {
+			f.Validators[i].Place = &place
+		}
+		if u.isTarget(s) && c.hasLiveKey(s) && len(s.Members)-len(s.XMSSUnbacked) < txmss.Threshold {
+			f.Validators[i].Unbacked = s.XMSSUnbacked
 		}
 		f.Fates[fate]++
 		if fate.Exits() {

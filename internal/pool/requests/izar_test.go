@@ -207,7 +207,7 @@ func TestAPlanNeverMixesAddressesAndNamesWhatItCannotPlace(t *testing.T) {
 func TestAPublicNetworkGetsNoOverwriteNearTheFork(t *testing.T) {
 	c := madeUp(3)
 	c.Stakes[0].XMSS = newRegistration(c.Stakes[0].Key)
-	c.Epoch, c.Izar = 5000, 5000+ClosingEpochs+1
+	c.Epoch, c.Izar, c.Contract = 5000, 5000+ClosingEpochs+1, Open
 	register := func(timing Timing) (int, error) {
 		all, err := c.Register(c.Plan(MostCap), ledger.ChainID, timing)
 		return len(all), err
@@ -222,6 +222,12 @@ func TestAPublicNetworkGetsNoOverwriteNearTheFork(t *testing.T) {
 	if n, err := register(Timing{Public: true, FirstOnly: true}); n != 3 {
 		t.Errorf("first ones: %d, %v", n, err)
 	}
+	for _, c.Contract = range []ContractState{Closed, ""} {
+		if n, err := register(Timing{Public: true, FirstOnly: true}); n > 0 || err == nil {
+			t.Errorf("with the contract %q: %d, %v", c.Contract, n, err)
+		}
+	}
+	c.Contract = Open
 	c.Registrations = c.withKeysRegistered(MostCap - 1).Registrations
 	if n, err := register(Timing{Public: true, FirstOnly: true}); n != 0 || err != nil {
 		t.Errorf("an overwrite: %d, %v", n, err)

@@ -2,7 +2,6 @@ package requests
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,10 +16,6 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
-
-// ClosingEpochs is how long before Izar a public network's registrations should rest. If finality stalls, a
-// registration that was written again does not count, and the fork exits its validator and all of its sources.
-const ClosingEpochs = 1000
 
 // Plan says which validators get leanXMSS keys, and which are consolidated into them. It follows from the chain and the
 // pool's keys alone, and keeps each registration that is right. So it needs no file, and can be made again at any time.
@@ -278,17 +273,6 @@ func (p *planning) favourites(stakes []*Stake) (chosen []*Stake) {
 // mostCompared keeps a plan with a low cap, and so with many keys, from taking quadratic time.
 const mostCompared = 4096
 
-// ErrClosing says that Izar is too near for a registration to be safe.
-var ErrClosing = fmt.Errorf("under %d epochs are left until Izar, and a registration that is written again and not final by then "+
-	"exits its validator with all of its sources", ClosingEpochs)
-
-// Timing says how the nearness of the fork limits the registrations.
-type Timing struct {
-	Public bool // the network is one whose finality may stall
-	// FirstOnly leaves out each validator that has a registration, and so may go on until the fork.
-	FirstOnly bool
-}
-
 // Register returns the requests that the chain lacks of a plan, with the targets' before all sources'. It leaves out the
 // targets whose members have no key yet or do not show it, and their sources.
 func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request, _ error) {
@@ -318,18 +302,3 @@ func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request,
 	}
 	return append(all, sources...), nil
 }
-
-func (c *Chain) checkOpen(timing Timing) error {
-	switch {
-	case c.Epoch < c.Heze:
-		return errors.New("registration opens with the Heze fork, and no node can show a registration before it")
-	case c.Epoch+finalityEpochs >= c.Izar:
-		return fmt.Errorf("registration has closed: a request had to have its block by the start of epoch %d", max(c.Izar, finalityEpochs)-finalityEpochs)
-	case timing.Public && !timing.FirstOnly && c.Izar-c.Epoch <= ClosingEpochs:
-		return ErrClosing
-	}
-	return nil
-}
-
-// finalityEpochs is how far the finalised checkpoint lies behind, at the least.
-const finalityEpochs = 2

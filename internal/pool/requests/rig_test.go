@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/izar"
 	"github.com/splitkey/splitkey/internal/eth/request"
 	"github.com/splitkey/splitkey/internal/lab/chain"
@@ -44,14 +45,19 @@ type rig struct {
 	lab        *chain.Client
 	node       *beacon.Client
 	ledger     *ledger.Ledger
+	execution  *execution.Client
 	host       *memnet.Host
 	zero       time.Time
 }
 
 func onChain(t *testing.T, validators int, events string, script func(*rig)) {
+	onChainWithHeze(t, 0, validators, events, script)
+}
+
+func onChainWithHeze(t *testing.T, hezeEpoch, validators int, events string, script func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		plan := must(must(scenario.Parse(fmt.Appendf(nil, "{validators: %d, operators: 8, committee_sizes: {4: 1}, slots: 80, "+
-			"slots_per_epoch: 4, gloas_epoch: 0, heze_epoch: 0, izar_epoch: %d, events: [%s]}", validators, izarEpoch, events))).Plan())
+			"slots_per_epoch: 4, gloas_epoch: 0, heze_epoch: %d, izar_epoch: %d, events: [%s]}", validators, hezeEpoch, izarEpoch, events))).Plan())
 		order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: duty.Root{1}, GenesisForkVersion: ethspec.GenesisVersion}, Committees: plan.Committees}
 		for id := range plan.Operators {
 			order.Addresses = append(order.Addresses, fmt.Sprint("127.0.0.1:", 9000+id))
@@ -73,6 +79,7 @@ func onChain(t *testing.T, validators int, events string, script func(*rig)) {
 			host.Close()
 			time.Sleep(time.Hour)
 		}()
+		r.execution = r.ledger.Connect(ctx, ledger.Faultless)
 		r.zero = must(r.lab.Start(ctx, time.Now()))
 		r.connect(r.lab.BeaconURL(0))
 		r.runTo(0.1)
@@ -94,6 +101,7 @@ func (r *rig) read() *Chain {
 	// A pool names a stopped validator only if it has a leanXMSS key.
 	named := slices.DeleteFunc(slices.Clone(r.validators), func(v Validator) bool { return v.Stopped && v.XMSS == nil })
 	c := must(Read(r.Context(), r.node, named))
+	must(0, c.ReadQueue(r.Context(), r.execution))
 	must(0, c.ReadRegistrations(r.Context(), r.node))
 	return c
 }

@@ -26,6 +26,8 @@ type Request struct {
 	anchor.Call
 	From duty.Address
 	What string
+	// ByContract says that From is a contract, whose owner needs the plain calls.
+	ByContract bool
 	// First are the registrations for Izar that must come before it. They pay no fee.
 	First []Request
 }

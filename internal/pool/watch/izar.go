@@ -64,7 +64,7 @@ type Outlook struct {
 	Sources map[tbls.PublicKey]bool
 }
 
-// readOutlook reads nothing until Heze has come, or Izar has a date.
+// readOutlook reads nothing until Heze has come, Izar has a date, or the pool has a leanXMSS key.
 func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlook {
 	if node == nil || roster.Clock == nil || len(roster.Staking) == 0 && roster.StakingProblem == "" {
 		return Outlook{}
@@ -76,7 +76,7 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 	slot, _ := clock.SlotAt(time.Now())
 	isDated := slices.ContainsFunc(clock.Forks(), func(f duty.Fork) bool { return f.Name == duty.Izar })
 	rules := clock.RulesAt(slot)
-	if !rules.HashBased && !isDated && rules.Name != duty.Heze {
+	if !rules.HashBased && !isDated && rules.Name != duty.Heze && len(roster.izarKeys) == 0 {
 		return Outlook{}
 	}
 	hasStopped := slices.ContainsFunc(roster.Staking, func(v requests.Validator) bool { return v.Stopped })
@@ -84,6 +84,9 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 		return Outlook{Problem: roster.StakingProblem, HasCome: rules.HashBased}
 	}
 	chain, err := requests.Read(ctx, node, roster.Staking)
+	if err == nil && roster.Execution != nil && len(roster.izarKeys) > 0 {
+		err = chain.ReadQueue(ctx, roster.Execution)
+	}
 	if err == nil {
 		err = chain.ReadRegistrations(ctx, node)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 	"github.com/splitkey/splitkey/internal/pool/calls"
@@ -34,6 +35,7 @@ type Roster struct {
 	CustomersProblem string // why the customers cannot be read
 	customers        map[tbls.PublicKey]customers.History
 
+	Execution      *execution.Client // for the registration contract; may be nil
 	Staking        []requests.Validator
 	StakingProblem string // why the folder's leanXMSS keys cannot be read
 
@@ -74,7 +76,7 @@ func RosterOf(p *coordinator.Pool, look coordinator.Look) (*Roster, error) {
 	if r.customers, err = customersByKey(look); err != nil {
 		r.CustomersProblem = err.Error()
 	}
-	r.izarKeys = findIzarKeys(r.Staking)
+	r.izarKeys, r.Execution = findIzarKeys(r.Staking), p.Execution
 	rule, err := autoreplace.Assess(look)
 	if err != nil {
 		return nil, err
