@@ -35,6 +35,8 @@ type speaker struct {
 	lacksShare bool
 	// isDown says that the operator is silent, and that more than f members of some committee have no link to it.
 	isDown bool
+	// isOutdated says that it has refused our version of the steps.
+	isOutdated bool
 }
 
 func newSpeaker(word *Word) *speaker {
@@ -224,6 +226,8 @@ func (p *place) findTrouble(said testimony, f int, epoch *duty.Epoch) *kind {
 		return p.keyTrouble
 	case said.lying > f:
 		return lying
+	case p.Word == nil && p.isOutdated:
+		return tooOld
 	case p.isDown && said.linked <= f:
 		return down // we are no witness to that, since the fault may be on our own way to it
 	case p.Word == nil:

@@ -25,3 +25,15 @@ func TestAValidatorThatIsNotOnTheChainNeedsNoIndex(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestAMemberOnAnEarlierReleaseIsToldFromASilentOne(t *testing.T) {
+	facts := oneCommittee(4)
+	delete(facts.Words, 1)
+	delete(facts.Words, 2)
+	facts.Roster.Log.Outdated = []id{2}
+	facts.Roster.Validators[0].Seats[2] = report.Seat{State: report.SeatFenced, Uncarried: true}
+	got := Judge(facts).Validators[0].Members
+	if got[0].Trouble != "silent" || got[1].Trouble != "too_old" || got[2].Trouble != "awaits_migration" {
+		t.Errorf("%+v", got)
+	}
+}
