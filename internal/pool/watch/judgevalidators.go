@@ -204,7 +204,7 @@ func (j *judge) noteMembers(v *Validator, members committee) {
 		if member.trouble == member.keyTrouble {
 			continue // the finding names the key, and no member
 		}
-		if member.trouble == silent && slices.Contains(j.Roster.Log.Outdated, member.id) {
+		if (member.trouble == silent || member.trouble == down) && slices.Contains(j.Roster.Log.Outdated, member.id) {
 			continue // it has refused our version, which another finding says
 		}
 		j.findings.count(v, member.trouble, subject{operator: member.id})
