@@ -38,3 +38,15 @@ An operator of this release signs nothing for a pool that has not migrated, and 
 | Start, and only warn? | No | The folder would be converted, and the pool down, before anybody read the warning |
 
 The price: a disk from before a migration needs the flag once, and a worker that crashes after the program was replaced does not come back until a person has chosen.
+
+## The upgrade, on real processes
+
+Five operators and 32 validators of v0.3.1, with all duties and slots of two seconds, on four busy cores. The operators upgraded one by one: by each release's `restart`, by a stop and a start, and by kills. All keys were refreshed while half had upgraded.
+
+| Run | Attestations during the upgrade | Blocks | With the replacement and the stop after it |
+|---|---|---|---|
+| 1, beside three other fleets | 752 of 752 | 47 of 47 | 1,261 of 1,261, and 78 of 79 blocks |
+| 2 | 448 of 448 | 28 of 28 | 862 of 862, and 54 of 54 blocks |
+| A pool of v0.2.0 that v0.3.1 migrates first, with three refused upgrades | | | 1,485 of 1,485, and 93 of 93 blocks |
+
+In run 1 both restarts were not proven, and in run 2 both were. The cause was not looked into; a slow start that counts as an absence is the guess.
