@@ -62,6 +62,7 @@ var notInVirtualTime = map[monitor.ConcernName]string{
 	"handover_open":  "it takes a switch of four epochs; handover_test.go has it",
 	"slashed":        "the chain is asked only every 32 slots; see TestAnOperatorNamesASlashedValidatorAndCountsNoneThatHasLeft",
 	"upgrade_due":    "it takes a build of the next release",
+	"unmigrated":     "it takes a pool of v0.2.0; lab/released has it",
 	"index_unknown":  "it takes a new key; status-of-unindexed-validators.sh has it with real processes",
 
 	"izar_misregistered":  "it takes a registration; TestThePoolAndEachMemberSeeARegistrationWithAnotherVRFRoot has it",
