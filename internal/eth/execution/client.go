@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +96,11 @@ func (c *Client) Anew(consensus *beacon.Client) *Client {
 
 // IsSameAs reports whether two clients reach the same node in the same way.
 func (c *Client) IsSameAs(other *Client) bool { return c.endpoint.Equal(other.endpoint) }
+
+// Others returns those of some clients that reach another node.
+func (c *Client) Others(nodes []*Client) []*Client {
+	return slices.DeleteFunc(slices.Clone(nodes), c.IsSameAs)
+}
 
 // Close drops the connections that are not in use.
 func (c *Client) Close() { c.http.CloseIdleConnections() }

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/wallet"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 )
 
@@ -48,6 +47,5 @@ func landBesideAForger(t *testing.T, hasFallback bool) {
 func TestAFallbackOverrulesAForgedLackOfGas(t *testing.T) { landBesideAForger(t, true) }
 
 func TestAnOnlyNodeThatForgesALackOfGasCostsNoSecondPayment(t *testing.T) {
-	known.Bug(t, "L631", `paid for 2 copies`)
 	landBesideAForger(t, false)
 }

@@ -91,3 +91,19 @@ func (w *Wallet) receipt(ctx context.Context, hash duty.Root) (_ execution.Recei
 	}
 	return receipt, found, err
 }
+
+// secondFailure returns nil only if another node shows that a transaction has failed. Nothing proves a receipt, so one
+// node's word buys no second payment. With no other node that is a verdict, and otherwise the caller may ask again.
+func (w *Wallet) secondFailure(ctx context.Context, hash duty.Root) error {
+	others := w.node.Others(w.options.Fallbacks)
+	if len(others) == 0 {
+		return fmt.Errorf("transaction %v: %w: execution node %s says that it ran out of gas, and %w",
+			hash, ErrReverted, w.node.Name(), ErrOneNode)
+	}
+	for _, node := range others {
+		if receipt, found, _ := node.Receipt(ctx, hash); found && receipt.Status != 1 {
+			return nil
+		}
+	}
+	return fmt.Errorf("only execution node %s shows that transaction %v ran out of gas, so it is not paid for again", w.node.Name(), hash)
+}

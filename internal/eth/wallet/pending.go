@@ -208,8 +208,8 @@ func (w *Wallet) look(ctx context.Context, p *Pending) (none execution.Receipt, 
 
 // receiptOf returns the receipt of whichever of a call's transactions has one.
 //
-// A call that has run out of gas in a block gets one more nonce. Its gas was estimated on a state that a reorg may have
-// undone: a lane's first record, or a key's first claim, takes far more. No other failure is worth a second payment.
+// A call that two nodes show out of gas in a block gets one more nonce. Its gas was estimated on a state that a reorg may
+// have undone: a lane's first record, or a key's first claim, takes far more. No other failure is worth a second payment.
 func (w *Wallet) receiptOf(ctx context.Context, p *Pending, gas uint64, hashes ...duty.Root) (_ execution.Receipt, found bool, _ error) {
 	nearlyAll := gas - gas/16 // a contract keeps a little back from the calls that it makes
 	for _, hash := range slices.Backward(hashes) {
@@ -217,6 +217,9 @@ func (w *Wallet) receiptOf(ctx context.Context, p *Pending, gas uint64, hashes .
 		case found && receipt.Status == 1:
 			return receipt, true, nil
 		case found && p.failed == (duty.Root{}) && uint64(receipt.GasUsed) >= nearlyAll:
+			if err := w.secondFailure(ctx, hash); err != nil {
+				return receipt, true, err
+			}
 			p.failed = hash
 			return receipt, true, ErrNonceUsed
 		case found:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 )
@@ -79,7 +80,8 @@ func TestRecordsLandThoughAReorgMakesThemTheirLanesFirst(t *testing.T) {
 		r.Submit(calls("x")...)
 		time.Sleep(slot)
 		time.AfterFunc(time.Second, func() { r.Reorg(1, true) })
-		_, err := r.wallet.Land(r.ctx, calls("abc")...)
+		second := wallet.Options{Fallbacks: []*execution.Client{r.Connect(r.Context(), 2)}}
+		_, err := wallet.New(r.node, payer, second).Land(r.ctx, calls("abc")...)
 		if time.Sleep(5 * slot); err != nil || r.bodies() != "abc" {
 			r.Errorf("%q landed: %v", r.bodies(), err)
 		}

@@ -46,6 +46,9 @@ var (
 	// ErrNonceUsed means that a call has not been carried out, and cannot be under its nonce. The transaction that has the
 	// nonce may have done the call's work. So CatchUp, and look at the chain, before Resend.
 	ErrNonceUsed = errors.New("another transaction of the account has come first")
+	// ErrOneNode means that a second payment is due if the only execution node tells the truth.
+	ErrOneNode = errors.New("nothing is paid for again on one node's word: check it elsewhere and run the command again, " +
+		"or name a second node with --execution")
 	// ErrOverdue means that a call has waited for too long. A block may still take it.
 	ErrOverdue = fmt.Errorf("no block has taken it in %d epochs", lifetime)
 )
@@ -132,8 +135,8 @@ func (w *Wallet) land(ctx context.Context, calls []anchor.Call, onNonceUsed reme
 	return receipts, nil
 }
 
-// Await waits until a block has the call. It sends the call again if another transaction takes its nonce, or if it has
-// failed and would now succeed, and with higher fees if blocks pass it over.
+// Await waits until a block has the call. It sends the call again if another transaction takes its nonce, or if two
+// nodes show that it has failed and it would now succeed, and with higher fees if blocks pass it over.
 //
 // If the node has no receipt, the result names only the transaction and its block. The caller must then look at the
 // chain's state to see what the call has done.

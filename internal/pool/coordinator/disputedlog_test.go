@@ -19,12 +19,7 @@ func TestAVoidRecordIsPaidForAgainOnlyIfNoNodeDisputesTheLog(t *testing.T) {
 				w.plan(four)
 				began := duty.Slot(w.epoch()) * slotsPerEpoch
 				w.at("waiting for finality", 1, func() {
-					lane := w.pool.State().Lane.ID
-					sent := w.ledger.Records(lane)
-					w.ledger.Reorg(slotsPerEpoch, true)
-					for _, r := range []ledger.Record{sent[1], sent[0]} {
-						w.ledger.Submit(anchor.Append{Lane: lane, Seal: r.Seal, Body: r.Body}.Call())
-					}
+					w.swapTwoRecords()
 					if disputes {
 						w.ledger.SetFault(poolsNode+1, ledger.Fault{ForkAfter: began})
 					}
@@ -38,5 +33,34 @@ func TestAVoidRecordIsPaidForAgainOnlyIfNoNodeDisputesTheLog(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestAVoidRecordIsNotPaidForAgainOnOneNodesWord(t *testing.T) {
+	for refusal, spares := range map[string][]uint32{"on one node's word": nil, "only execution node": {poolsNode + 1}} {
+		t.Run(refusal, func(t *testing.T) {
+			inWorld(t, 4, func(w *world) {
+				w.giveSpares(w.pool, spares...)
+				w.plan(four)
+				w.at("waiting for finality", 1, func() {
+					w.swapTwoRecords()
+					w.ledger.SetFault(poolsNode+1, ledger.Fault{Down: true})
+					time.Sleep(epochLength / slotsPerEpoch)
+				})
+				_, err := w.pool.Create(w.within(30))
+				w.equal("records", w.laneLength(), 2)
+				w.refused(refusal, err)
+			})
+		})
+	}
+}
+
+// swapTwoRecords has a reorg put the lane's second record first, where it is void.
+func (w *world) swapTwoRecords() {
+	lane := w.pool.State().Lane.ID
+	sent := w.ledger.Records(lane)
+	w.ledger.Reorg(slotsPerEpoch, true)
+	for _, r := range []ledger.Record{sent[1], sent[0]} {
+		w.ledger.Submit(anchor.Append{Lane: lane, Seal: r.Seal, Body: r.Body}.Call())
 	}
 }

@@ -125,7 +125,11 @@ func (s *Sender) repair(ctx context.Context) error {
 				s.giveUp(r, fmt.Errorf("the log has not taken %s: %w", r.entry.Summary(), verdict.Void))
 				continue
 			}
-			if err := s.checkUndisputed(ctx); err != nil {
+			if len(s.Node.Others(s.Fallbacks)) == 0 {
+				s.giveUp(r, fmt.Errorf("the log has not taken %s: %w, and %w", r.entry.Summary(), verdict.Void, wallet.ErrOneNode))
+				continue
+			}
+			if err := s.checkSeconded(ctx); err != nil {
 				return err
 			}
 			r.voidAt = verdict.Number
@@ -135,23 +139,25 @@ func (s *Sender) repair(ctx context.Context) error {
 	return nil
 }
 
-// checkUndisputed fails while a node that keeps up with the chain has another log than our head. Nothing proves a log,
-// and a forged one in which a record is void would have us pay for that record again.
-func (s *Sender) checkUndisputed(ctx context.Context) error {
+// checkSeconded fails unless another node has the log of our head, and none that keeps up with the chain has another.
+// A forged log in which a record is void would have us pay for that record again.
+func (s *Sender) checkSeconded(ctx context.Context) error {
 	head := s.Log.Head()
-	for _, node := range s.Fallbacks {
-		if node == s.Node {
-			continue
-		}
+	unseconded := fmt.Errorf("only execution node %s shows a record as void, so it is not paid for again", s.Node.Name())
+	for _, node := range s.Node.Others(s.Fallbacks) {
 		if block, err := node.Head(ctx); err != nil || !s.Log.IsRecent(block) {
 			continue
 		}
-		if tip, err := node.LatestTip(ctx, head.Lane.ID); err == nil && tip.Word != head.Word {
+		switch tip, err := node.LatestTip(ctx, head.Lane.ID); {
+		case err != nil:
+		case tip.Word != head.Word:
 			return fmt.Errorf("execution nodes %s and %s show different logs, so nothing is paid for again: leave the wrong one out",
 				s.Node.Name(), node.Name())
+		default:
+			unseconded = nil
 		}
 	}
-	return nil
+	return unseconded
 }
 
 // push takes one step for a record that waits for a block.
