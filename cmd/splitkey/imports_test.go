@@ -31,8 +31,8 @@ var productOrder = []string{
 
 	"core/engine", "core/recovery", "core/wire", "core/slashing", "core/cluster", "core/qbft",
 
-	"eth/wallet", "eth/execution", "eth/request", "eth/anchor", "eth/beacon", "eth/deposit", "eth/duty", "eth/izar",
-	"eth/heze",
+	"eth/wallet", "eth/execution", "eth/trie", "eth/request", "eth/anchor", "eth/beacon", "eth/deposit", "eth/duty", "eth/izar",
+	"eth/heze", "eth/rlp",
 
 	"base/invitation", "base/forwarder", "base/p2p", "base/tunnel", "base/datagram", "base/vault", "base/tbls", "base/ifma",
 	"base/tpm", "base/mpc", "base/background", "base/txmss", "base/xmss", "base/vrf", "base/codec", "base/badframes",

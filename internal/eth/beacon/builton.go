@@ -12,10 +12,8 @@ import (
 // BuildsOnPayload reports whether the preferred node's chain, up to a slot, builds on a block's payload.
 // The bid in the block's child names the payload that it extends, and a node takes that child only if it has the payload.
 func (c *Client) BuildsOnPayload(ctx context.Context, root duty.Root, upTo duty.Slot) (bool, error) {
-	// A cancellation, unlike a deadline, does not count against the node's health.
-	asking, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	asking, cancel := blameless(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
 	p := Past{client: c, node: c.preferred()}
 	block, err := p.node.readHeader(asking, root.String())
 	if err != nil || !p.Chain().RulesAt(block.Slot).SeparatePayload {

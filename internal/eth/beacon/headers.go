@@ -8,8 +8,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// headID names a node's head block in a request.
-const headID = "head"
+// These name a node's head block, and its finalised one, in a request.
+const headID, finalizedID = "head", "finalized"
 
 // Header is a block's place in the chain.
 type Header struct {
@@ -22,7 +22,7 @@ type Header struct {
 	standsIn    bool // the chain's state gives its slot to one of our validators, who has not proposed it
 }
 
-// readHeader returns the header of a block, which is named by headID, its slot or its root.
+// readHeader returns the header of a block, which is named by headID, finalizedID, its slot or its root.
 func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
 	r := request{path: "/eth/v1/beacon/headers/" + id}
 	answer, err := callForData[struct {
@@ -44,7 +44,7 @@ func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
 		return Header{}, n.failed(r, errNoData)
 	case block.Slot > maxSlot:
 		return Header{}, n.failed(r, errors.New("the slot is out of range"))
-	case id != headID && id != answer.Root.String() && id != fmt.Sprint(block.Slot):
+	case id != headID && id != finalizedID && id != answer.Root.String() && id != fmt.Sprint(block.Slot):
 		return Header{}, n.failed(r, errors.New("the answer is the header of another block"))
 	}
 	return Header{Slot: block.Slot, Root: answer.Root, Parent: block.Parent, Proposer: block.Proposer}, nil

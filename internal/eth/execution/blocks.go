@@ -20,7 +20,8 @@ type Block struct {
 	Time    uint64 // anchor.Clock reads it
 	BaseFee uint64 // in wei for each gas
 
-	ownTime uint64 // as Time, which a reader that knows no genesis sets to zero
+	ownTime uint64    // as Time, which a reader that knows no genesis sets to zero
+	state   duty.Root // zero unless the header hashes to Hash, which then vouches for all of these fields
 }
 
 // Head returns the node's latest block.
@@ -52,24 +53,25 @@ func (c *Client) parentOf(ctx context.Context, child Block) (Block, error) {
 
 func (c *Client) block(ctx context.Context, method string, which any) (Block, error) {
 	var b struct {
-		Number     *Quantity
-		Hash       *duty.Root
-		ParentHash *duty.Root
-		Timestamp  *Quantity
-		BaseFee    Quantity `json:"baseFeePerGas"`
+		Header
+		Named *duty.Root `json:"hash"`
 	}
 	if err := c.call(ctx, &b, method, which, false); err != nil {
 		return Block{}, err
 	}
-	if b.Number == nil || b.Hash == nil || b.ParentHash == nil || b.Timestamp == nil {
+	if b.Number == nil || b.Named == nil || b.Parent == nil || b.Time == nil {
 		return Block{}, c.failed(method, errors.New("the block lacks its number, hash, parent or time"))
 	}
-	return Block{uint64(*b.Number), *b.Hash, *b.ParentHash, uint64(*b.Timestamp), uint64(b.BaseFee), uint64(*b.Timestamp)}, nil
+	if b.Hash() != *b.Named {
+		b.State = duty.Root{}
+	}
+	return Block{uint64(*b.Number), *b.Named, *b.Parent, uint64(*b.Time), uint64(b.BaseFee), uint64(*b.Time), b.State}, nil
 }
 
 // Busy reports whether a head is of the start epoch or later, and half of the slots from two epochs before the start
 // up to the head have blocks. A fork that finality has left has a third of the stake at most, so it is seldom busy.
-func (c *Client) Busy(ctx context.Context, head Block, clock anchor.Clock, start duty.Epoch) (bool, error) {
+// A yes needs the word of the witness that has vouched for the head.
+func (c *Client) Busy(ctx context.Context, head Block, by Testimony, clock anchor.Clock, start duty.Epoch) (bool, error) {
 	if head.Time == 0 || clock.Epoch(head.Time) < start {
 		return false, nil
 	}
@@ -91,7 +93,11 @@ func (c *Client) Busy(ctx context.Context, head Block, clock anchor.Clock, start
 	if again.Hash != head.Hash {
 		return false, c.failed("eth_getBlockByNumber", ErrReorg)
 	}
-	return earliest.Time >= clock.BlockTime(first), nil
+	if isBusy := earliest.Time >= clock.BlockTime(first); !isBusy {
+		return false, nil
+	}
+	err = c.checkPlace(ctx, earliest, by, clock)
+	return err == nil, err
 }
 
 // mostWalks bounds Client.walked. A reorg, or a walk that is cut off early, leaves an entry behind.

@@ -1,8 +1,8 @@
-// Package execution is the JSON-RPC client of one execution node: readings of a lane, its records, claims, what a
+// Package execution is the JSON-RPC client of one execution node: readings and proofs of a lane, its records, claims, what a
 // wallet needs to send transactions, and whom a block has paid.
 //
-// An operator calls only eth_chainId, eth_getBlockByNumber, eth_getBlockByHash, eth_call, and eth_getLogs for one block
-// at a time. Describe also tries web3_clientVersion.
+// An operator calls only eth_chainId, eth_getBlockByNumber, eth_getBlockByHash, eth_getProof, eth_call, and eth_getLogs
+// for one block at a time. Describe also tries web3_clientVersion.
 package execution
 
 import (

@@ -14,11 +14,13 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/keys/lane"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
@@ -85,6 +87,12 @@ func (r rig) expect(head, final string) {
 	if got, err := r.read(r.node.Finalized); got != final || err != nil {
 		r.Errorf("the finalised block has %q, want %q: %v", got, final, err)
 	}
+}
+
+// testimony returns the word on its head of a beacon node that is on a node's branch.
+func (r rig) testimony(node uint32) execution.Testimony {
+	w := r.Witnesses(node)(duty.ChainSpec{})[0]
+	return execution.Testimony{Witness: w, ValidPayload: testpool.Must(w.ValidPayload(r.Context(), beacon.AtHead))}
 }
 
 func TestRecordsLandAndAreFinalised(t *testing.T) {
@@ -193,7 +201,7 @@ func TestBusy(t *testing.T) {
 			time.Sleep(time.Duration(2*perEpoch-c.missed) * slot)
 			r.SetFault(1, c.fault)
 			head, _ := r.node.Head(r.Context())
-			if busy, err := r.node.Busy(r.Context(), head, r.clock, firstEpoch+2); busy != c.want || err != nil {
+			if busy, err := r.node.Busy(r.Context(), head, r.testimony(1), r.clock, firstEpoch+2); busy != c.want || err != nil {
 				r.Errorf("%s: got %v, %v", c.name, busy, err)
 			}
 		})
@@ -206,7 +214,7 @@ func TestSparseHeadBorrowsNoBlocksOfAnotherBranch(t *testing.T) {
 		r.SetFault(1, ledger.Fault{ForkAfter: firstSlot, Sparse: true})
 		head, _ := r.node.Head(r.Context())
 		r.SetFault(1, ledger.Fault{})
-		if busy, err := r.node.Busy(r.Context(), head, r.clock, firstEpoch+2); busy || !errors.Is(err, execution.ErrReorg) {
+		if busy, err := r.node.Busy(r.Context(), head, r.testimony(1), r.clock, firstEpoch+2); busy || !errors.Is(err, execution.ErrReorg) {
 			r.Errorf("got %v, %v", busy, err)
 		}
 	})
@@ -264,6 +272,7 @@ func FuzzAnswers(f *testing.F) {
 			func() { _, _ = node.Head(t.Context()) },
 			func() { _, _ = node.Headers(t.Context(), ours, anchor.Tip{Count: 1}, 0) },
 			func() { _, _ = node.Body(t.Context(), ours, anchor.Header{}) },
+			func() { _, _ = node.ProveTip(t.Context(), ours, sealed) },
 			func() { _, _ = node.Claims(t.Context(), []duty.Address{{}}, execution.Block{}) },
 			func() { _, _ = node.Balance(t.Context(), duty.Address{}) },
 		} {

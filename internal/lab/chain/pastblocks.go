@@ -32,8 +32,8 @@ func (s *server) outlineOf(b block) (duty.Query, landedBlock) {
 }
 
 // payloadHash returns the execution block that a block names. The ledger has never heard of one that was withheld.
-func (s *server) payloadHash(b block) phase0.Hash32 {
-	if hash, _, found := s.Ledger.Payload(b.slot); found && s.world.keepsPayload(b) {
+func (s *server) payloadHash(view View, b block) phase0.Hash32 {
+	if hash, found := s.Ledger.PayloadOn(view.operator, b.slot); found && s.world.keepsPayload(b) {
 		return phase0.Hash32(hash)
 	}
 	return phase0.Hash32(s.world.root("unknown payload", uint64(b.slot)))
@@ -49,7 +49,7 @@ func (s *server) pastBlindedBlock(c *call) error {
 	}
 	q, landed := s.outlineOf(b)
 	whole := buildBlock(q, s.world.Head(max(b.slot, 1)-1), b.root, 0).Block
-	whole.Body.ExecutionPayload.BlockHash = s.payloadHash(b)
+	whole.Body.ExecutionPayload.BlockHash = s.payloadHash(c.view, b)
 	s.setSyncBits(c.view, b, whole.Body.SyncAggregate)
 	return s.sendSigned(c, b, blind(whole, bellatrix.ExecutionAddress(landed.coinbase())))
 }
@@ -73,7 +73,7 @@ func (s *server) pastBidBlock(c *call) error {
 	}
 	q, landed := s.outlineOf(b)
 	bid := &gloas.ExecutionPayloadBid{
-		ParentBlockHash: s.payloadHash(builtOn), ParentBlockRoot: phase0.Root(w.Head(b.slot - 1)), BlockHash: s.payloadHash(b),
+		ParentBlockHash: s.payloadHash(c.view, builtOn), ParentBlockRoot: phase0.Root(w.Head(b.slot - 1)), BlockHash: s.payloadHash(c.view, b),
 		FeeRecipient: bellatrix.ExecutionAddress(landed.FeeRecipient), GasLimit: parentGasLimit, BuilderIndex: ethspec.SelfBuild,
 		Slot: phase0.Slot(b.slot), BlobKZGCommitments: w.commitments(b.root),
 	}

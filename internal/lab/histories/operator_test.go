@@ -92,7 +92,7 @@ func (o *operator) start() {
 	p.calls.caller = p
 	logs := logkeeper.New(logkeeper.Config{
 		Folder: o.folder, Self: o.record, Identity: o.identity, Now: p.Now, Log: noLog,
-		Spec: func() duty.ChainSpec { return w.spec },
+		Spec: func() duty.ChainSpec { return w.spec }, Witnesses: w.ledger.Witnesses(uint32(o.record.ID)),
 		Dial: func(_ context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
 			return p.calls.connect(to, key)
 		},

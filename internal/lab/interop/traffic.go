@@ -5,11 +5,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"golang.org/x/crypto/sha3"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/rlp"
 	"github.com/splitkey/splitkey/internal/lab/record"
 )
 
@@ -76,14 +76,14 @@ func (a account) send(ctx context.Context, at node, nonce uint64, blobs []record
 	if err := at.call(ctx, &filled, "eth_fillTransaction", map[string]any{"from": to, "to": to, "blobs": blobs}); err != nil {
 		return err
 	}
-	signed := a.sign(3, append(fields, rlpUint(feeCap), rlpStrings(filled.Tx.BlobVersionedHashes)))
-	wrapped := rlpList(signed, rlpUint(1), rlpStrings(blobs), rlpStrings(filled.Tx.Commitments), rlpStrings(filled.Tx.Proofs))
+	signed := a.sign(3, append(fields, rlp.Uint(feeCap), rlpStrings(filled.Tx.BlobVersionedHashes)))
+	wrapped := rlp.List(signed, rlp.Uint(1), rlpStrings(blobs), rlpStrings(filled.Tx.Commitments), rlpStrings(filled.Tx.Proofs))
 	return at.call(ctx, new(string), "eth_sendRawTransaction", append(record.Hex{3}, wrapped...))
 }
 
 func transactionFields(nonce, gas uint64, to []byte, wei *big.Int, data []byte) [][]byte {
 	return [][]byte{
-		rlpUint(chainID), rlpUint(nonce), rlpUint(tip), rlpUint(feeCap), rlpUint(gas), rlpBytes(to), rlpBytes(wei.Bytes()), rlpBytes(data), rlpList(),
+		rlp.Uint(chainID), rlp.Uint(nonce), rlp.Uint(tip), rlp.Uint(feeCap), rlp.Uint(gas), rlp.String(to), rlp.String(wei.Bytes()), rlp.String(data), rlp.List(),
 	}
 }
 
@@ -97,39 +97,20 @@ var (
 // arithmetic on the curve. That gives the key away, but the key is no secret.
 func (a account) sign(txType byte, fields [][]byte) []byte {
 	hash := sha3.NewLegacyKeccak256()
-	hash.Write(append([]byte{txType}, rlpList(fields...)...))
+	hash.Write(append([]byte{txType}, rlp.List(fields...)...))
 	s := new(big.Int).Mul(generatorX, big.NewInt(a.key))
 	s.Add(s, new(big.Int).SetBytes(hash.Sum(nil))).Mod(s, curveOrder)
 	var parity uint64
 	if low := new(big.Int).Sub(curveOrder, s); low.Cmp(s) < 0 {
 		s, parity = low, 1
 	}
-	return rlpList(append(fields, rlpUint(parity), rlpBytes(generatorX.Bytes()), rlpBytes(s.Bytes()))...)
+	return rlp.List(append(fields, rlp.Uint(parity), rlp.String(generatorX.Bytes()), rlp.String(s.Bytes()))...)
 }
-
-func rlpUint(n uint64) []byte { return rlpBytes(new(big.Int).SetUint64(n).Bytes()) }
-
-func rlpBytes(b []byte) []byte {
-	if len(b) == 1 && b[0] < 0x80 {
-		return b
-	}
-	return rlpFrame(0x80, b)
-}
-
-func rlpList(items ...[]byte) []byte { return rlpFrame(0xc0, slices.Concat(items...)) }
 
 func rlpStrings(all []record.Hex) []byte {
 	var items [][]byte
 	for _, b := range all {
-		items = append(items, rlpBytes(b))
+		items = append(items, rlp.String(b))
 	}
-	return rlpList(items...)
-}
-
-func rlpFrame(base byte, body []byte) []byte {
-	if len(body) <= 55 {
-		return append([]byte{base + byte(len(body))}, body...)
-	}
-	length := big.NewInt(int64(len(body))).Bytes()
-	return slices.Concat([]byte{base + 55 + byte(len(length))}, length, body)
+	return rlp.List(items...)
 }

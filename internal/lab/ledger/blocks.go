@@ -31,6 +31,8 @@ type block struct {
 	slot     duty.Slot // 0 before the chain has begun
 	time     uint64
 	baseFee  uint64
+	coinbase duty.Address // as Traffic had it when the block was built
+	randao   duty.Root
 	receipts []receipt
 	state    *state // its parent's, if it has no transaction
 	queues   queues
@@ -67,7 +69,8 @@ func (l *Ledger) unique(label string) duty.Root {
 }
 
 func (l *Ledger) register(b *block) *block {
-	b.hash = l.unique("block")
+	b.randao, b.coinbase = l.unique("block"), l.trafficOf(b).Coinbase
+	b.hash = new(b.header()).Hash()
 	l.byHash[b.hash] = b
 	for _, r := range b.receipts {
 		l.carried[r.hash] = append(l.carried[r.hash], b)

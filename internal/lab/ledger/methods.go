@@ -35,6 +35,7 @@ var methods = map[string]func(*request) (any, error){
 	"eth_call":                  call,
 	"eth_estimateGas":           estimateGas,
 	"eth_getLogs":               getLogs,
+	"eth_getProof":              getProof,
 	"eth_getCode":               getCode,
 	"eth_getBalance":            getBalance,
 	"eth_getTransactionCount":   getTransactionCount,
@@ -79,10 +80,10 @@ func (r *request) block(name blockName) *block {
 	return nil
 }
 
-// readAtBlock reads a parameter and a block, whose state the node must still have.
-func (r *request) readAtBlock(first any) (*block, blockName, error) {
+// readAtBlock reads some parameters and a block, whose state the node must still have.
+func (r *request) readAtBlock(first ...any) (*block, blockName, error) {
 	var name blockName
-	if err := r.read(first, &name); err != nil {
+	if err := r.read(append(first, &name)...); err != nil {
 		return nil, name, err
 	}
 	b := r.block(name)
@@ -126,11 +127,26 @@ func getBlock(r *request) (any, error) {
 			listed = append(listed, receipt.hash)
 		}
 	}
-	return object{
-		"number": quantity(b.number), "hash": b.hash, "parentHash": b.parent, "timestamp": quantity(b.time),
-		"baseFeePerGas": quantity(b.baseFee), "gasLimit": quantity(blockGas), "transactions": listed,
-		"miner": traffic.Coinbase, "withdrawals": append([]execution.Withdrawal{}, traffic.Withdrawals...),
-	}, nil
+	header := b.header()
+	// A block of ours may land after the ledger has built its slot's. The accounts ask in this way, and need whom it pays.
+	// A proof needs the header that was hashed, and asks for later blocks or by number.
+	if r.Method == "eth_getBlockByHash" && r.view.head.slot >= b.slot+r.ledger.clock.FirstSlot(1) {
+		header.Coinbase = traffic.Coinbase.String()
+	}
+	return struct {
+		execution.Header
+		Hash         duty.Root              `json:"hash"`
+		Transactions []any                  `json:"transactions"`
+		Withdrawals  []execution.Withdrawal `json:"withdrawals"`
+	}{header, b.hash, listed, append([]execution.Withdrawal{}, traffic.Withdrawals...)}, nil
+}
+
+// stateFor returns the block whose state the node uses for another.
+func (r *request) stateFor(b *block) *block {
+	if old := r.view.fault.StateOf; 0 < old && old < b.number {
+		return r.view.at(old)
+	}
+	return b
 }
 
 func call(r *request) (any, error) {
@@ -139,9 +155,7 @@ func call(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if old := r.view.fault.StateOf; 0 < old && old < b.number {
-		b = r.view.at(old)
-	}
+	b = r.stateFor(b)
 	if c, err := anchor.DecodeConfirmation(message.Data); err == nil && message.To == anchor.Factory {
 		return r.confirm(b, c)
 	}
@@ -244,14 +258,16 @@ func getLogs(r *request) (any, error) {
 	return logs, nil
 }
 
-// getCode answers with the EVM's INVALID for a contract, since the twin has no bytecode.
+// twinCode is the EVM's INVALID, since the twin has no bytecode.
+var twinCode = data{0xfe}
+
 func getCode(r *request) (any, error) {
 	var address duty.Address
 	b, _, err := r.readAtBlock(&address)
 	if err != nil || !b.state.deployed[address] {
 		return data{}, err
 	}
-	return data{0xfe}, nil
+	return twinCode, nil
 }
 
 func getBalance(r *request) (any, error) {

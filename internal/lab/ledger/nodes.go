@@ -31,7 +31,8 @@ type Fault struct {
 	BackEndLag   duty.Slot // it takes transactions and counts nonces at the head, and answers all else so many slots behind
 	NoFinal      bool      // it refuses to name a finalised block
 	FinalStuckAt duty.Slot // its finalised block gets no further than this slot
-	StateOf      uint64    // it runs each call for a later block at the block with this number
+	StateOf      uint64    // it runs each call, and makes each proof, for a later block at the block with this number
+	NoProofs     bool      // it refuses eth_getProof
 
 	// From the slot after ForkAfter, it follows a branch with no transactions.
 	ForkAfter duty.Slot

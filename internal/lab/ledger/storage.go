@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
-
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -11,30 +9,23 @@ import (
 // chain begins with the records and claims that a ledger has taken before Begin.
 func (l *Ledger) Storage(contract anchor.Contract) map[duty.Root]duty.Root {
 	defer l.enter()()
-	slots, state := map[duty.Root]duty.Root{}, l.tip().state
-	// Each contract's one mapping has position 0.
-	slotOf := func(key []byte) duty.Root { return anchor.Keccak(make([]byte, 32-len(key)), key, make([]byte, 32)) }
-	if contract.Address == anchor.Claims.Address {
-		for key, claim := range state.claims {
-			slots[slotOf(key[:])] = duty.Root(append(binary.BigEndian.AppendUint32(nil, claim.Count), claim.Holder[:]...))
-		}
-		return slots
+	state := l.tip().state
+	if contract.Address == anchor.Anchor.Address {
+		return state.laneSlots()
 	}
-	for lane, tip := range state.lanes {
-		var numbers duty.Root
-		binary.BigEndian.PutUint64(numbers[16:], tip.LastBlock)
-		binary.BigEndian.PutUint64(numbers[24:], tip.Count)
-		slot := slotOf(lane[:])
-		slots[slot], slots[nextSlot(slot)] = duty.Root(tip.Word), numbers
+	slots := map[duty.Root]duty.Root{}
+	for key, claim := range state.claims {
+		slots[anchor.ClaimSlot(key)] = claim.Stored()
 	}
 	return slots
 }
 
-func nextSlot(slot duty.Root) duty.Root {
-	for i := len(slot) - 1; i >= 0; i-- {
-		if slot[i]++; slot[i] != 0 {
-			break
+func (s *state) laneSlots() map[duty.Root]duty.Root {
+	slots := map[duty.Root]duty.Root{}
+	for lane, tip := range s.lanes {
+		for i, slot := range anchor.TipSlots(lane) {
+			slots[slot] = tip.Stored()[i]
 		}
 	}
-	return slot
+	return slots
 }

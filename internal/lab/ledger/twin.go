@@ -38,6 +38,7 @@ type state struct {
 	accounts map[duty.Address]account
 	lanes    map[anchor.Lane]anchor.Tip
 	claims   map[duty.Address]anchor.Claim
+	tries    *tries // nil until the state is a block's
 }
 
 type account struct {
@@ -56,7 +57,7 @@ func newState(deployed bool) *state {
 }
 
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.deployed), maps.Clone(s.accounts), maps.Clone(s.lanes), maps.Clone(s.claims)}
+	return &state{maps.Clone(s.deployed), maps.Clone(s.accounts), maps.Clone(s.lanes), maps.Clone(s.claims), nil}
 }
 
 // environment is what a contract sees of its block.

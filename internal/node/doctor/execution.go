@@ -34,7 +34,7 @@ func (e *exam) executionNodes(ctx context.Context) {
 		return
 	}
 	readings := make([]executionReading, len(nodes))
-	fanout.Over(len(nodes), len(nodes), func(i int) { readings[i] = e.readExecution(ctx, nodes[i]) })
+	fanout.Over(len(nodes), len(nodes), func(i int) { readings[i] = e.readExecution(ctx, consensus, nodes[i]) })
 	clock := anchor.NewClock(e.record.ChainSpec())
 	for i, r := range readings {
 		if reach := clock.Reach(r.final.Time); r.err == nil && reach+anchor.MostFinalityLag < clock.Epoch(r.head.Time) {
@@ -60,7 +60,7 @@ func (e *exam) explainOldFinal(ctx context.Context, consensus *beacon.Client, no
 	return logkeeper.CheckFinality(node, reach, checkpoint)
 }
 
-func (e *exam) readExecution(ctx context.Context, node *execution.Client) (r executionReading) {
+func (e *exam) readExecution(ctx context.Context, consensus *beacon.Client, node *execution.Client) (r executionReading) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer node.Close()
@@ -73,11 +73,27 @@ func (e *exam) readExecution(ctx context.Context, node *execution.Client) (r exe
 		r.err = fmt.Errorf("execution node %s has had no block for %v", node.Name(), age.Round(time.Second))
 		return r
 	}
-	if _, r.err = node.Read(ctx, anchor.Lane{}, r.head); r.err != nil {
+	if r.err = tryProof(ctx, consensus, node, r.head, anchor.NewClock(spec)); r.err != nil {
 		return r
 	}
 	if r.err = node.ProbeEvents(ctx, r.head); r.err == nil {
 		r.final, r.err = node.Finalized(ctx)
 	}
 	return r
+}
+
+// tryProof has a node prove a lane as the log keeper does. With no beacon node's word, of which their own check tells,
+// it takes the node's head.
+func tryProof(ctx context.Context, consensus *beacon.Client, node *execution.Client, at execution.Block, clock anchor.Clock) error {
+	hearing, cancel := context.WithTimeout(ctx, timeout/2)
+	defer cancel()
+	by, _, unheard := execution.Hear(hearing, execution.Witnesses(consensus), false, timeout/4)
+	var err error
+	if unheard == nil {
+		at, _, err = node.Vouched(ctx, at, by, clock)
+	}
+	if err == nil {
+		_, err = node.ProveTip(ctx, anchor.Lane{}, at)
+	}
+	return err
 }

@@ -175,36 +175,30 @@ func (p *pool) block(ctx context.Context, r *readings, ask func(context.Context)
 }
 
 func (p *pool) readNode(ctx context.Context, r *readings, b blocks) error {
-	node, head, err := b.node, b.head, b.noFinal
+	node, err := b.node, b.noFinal
+	r.finalLags = b.finalLags
+	hasNewFinal := err == nil && (b.final.Hash != r.finalBlock || b.final.Time != r.mark.Time)
+	if !hasNewFinal && r.headNode == node && b.head == r.headBlock {
+		return err
+	}
+	proven, failure := p.prove(ctx, r, b, hasNewFinal)
+	if failure != nil {
+		return failure
+	}
 	sources, hangUp := p.sources(r, node)
 	defer hangUp()
-	if r.finalLags = b.finalLags; err == nil {
-		err = p.readFinal(ctx, r, node, b.final, sources)
+	list, failure := r.head.list.Fetch(ctx, r.final.state.Lane.ID, proven.tip, sources...)
+	if failure != nil {
+		return failure
+	}
+	if hasNewFinal {
+		err = p.readFinal(ctx, r, list.Through(proven.final.Time), proven.final, sources)
 	}
 	if errors.Is(err, ErrContradiction) {
 		return fmt.Errorf("execution node %s: %w", node.Name(), err)
 	}
-	// A chain that has yet to finalise, or to finalise the contract's deployment, still has a head.
-	if failure := p.readHead(ctx, r, node, head, sources); failure != nil {
-		return cmp.Or(err, failure)
-	}
-	return err
-}
-
-// listAt returns the lane as of a block.
-func (p *pool) listAt(
-	ctx context.Context, r *readings, node *execution.Client, at execution.Block, sources []lane.Source,
-) (lane.List, error) {
-	id := r.final.state.Lane.ID
-	// A node that lacks the block's state can lead us on an endless walk. One that is cut off goes on in the next reading.
-	asking, cancel := context.WithTimeout(ctx, max(p.slot(), p.patience()))
-	defer cancel()
-	reading, err := node.Read(asking, id, at)
-	if err != nil {
-		return lane.List{}, err
-	}
-	list, err := r.head.list.Fetch(ctx, id, reading.Tip, sources...)
-	return list.Through(at.Time), err
+	// A chain that has yet to finalise still has a head.
+	return cmp.Or(err, p.readHead(ctx, r, node, list.Through(proven.head.Time), proven, sources))
 }
 
 // agrees reports whether a lane as of a block has the same records as our final ones, as far as both go.
@@ -215,14 +209,7 @@ func (r *readings) agrees(list lane.List, blockTime uint64) bool {
 	return !lacksOurs && !addsToOurs
 }
 
-func (p *pool) readFinal(ctx context.Context, r *readings, node *execution.Client, at execution.Block, sources []lane.Source) error {
-	if at.Hash == r.finalBlock && at.Time == r.mark.Time {
-		return nil
-	}
-	list, err := p.listAt(ctx, r, node, at, sources)
-	if err != nil {
-		return err
-	}
+func (p *pool) readFinal(ctx context.Context, r *readings, list lane.List, at execution.Block, sources []lane.Source) error {
 	if !r.agrees(list, at.Time) {
 		return ErrContradiction
 	}
@@ -247,14 +234,10 @@ func (p *pool) readFinal(ctx context.Context, r *readings, node *execution.Clien
 	return nil
 }
 
-func (p *pool) readHead(ctx context.Context, r *readings, node *execution.Client, at execution.Block, sources []lane.Source) error {
-	if r.headNode == node && at == r.headBlock {
-		return nil
-	}
-	list, err := p.listAt(ctx, r, node, at, sources)
-	if err != nil {
-		return err
-	}
+func (p *pool) readHead(
+	ctx context.Context, r *readings, node *execution.Client, list lane.List, proven proven, sources []lane.Source,
+) error {
+	at := proven.head
 	if !r.agrees(list, at.Time) {
 		return fmt.Errorf("execution node %s: its head is on a branch that finality has left", node.Name())
 	}
@@ -268,7 +251,7 @@ func (p *pool) readHead(ctx context.Context, r *readings, node *execution.Client
 			return err
 		}
 	}
-	r.headBlock, r.headNode = at, node
+	r.headBlock, r.headNode, r.headBy = at, node, proven.by
 	return nil
 }
 

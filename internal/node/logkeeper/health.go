@@ -60,6 +60,8 @@ const (
 	LaterVersion Cause = "later_version"
 	Full         Cause = "full"
 	StaleFinal   Cause = "stale_final_block"
+	NoWitness    Cause = "no_beacon_node"
+	NoProof      Cause = "no_proof"
 	NodeFails    Cause = "node_fails"
 )
 
@@ -72,6 +74,7 @@ func CauseOf(err error) Cause {
 		{ErrContradiction, Contradicted}, {poolstate.ErrOldLog, NotMigrated}, {poolstate.ErrVersion, LaterVersion},
 		{errFull, Full}, {execution.ErrWrongChain, WrongChain}, {execution.ErrNotDeployed, NotDeployed},
 		{execution.ErrNoAPI, NoAPI}, {ErrNoNode, NoAPI}, {errStaleFinal, StaleFinal},
+		{execution.ErrNoWitness, NoWitness}, {execution.ErrNoProof, NoProof},
 	} {
 		if errors.Is(err, known.err) {
 			return known.cause

@@ -103,6 +103,7 @@ func (w *world) start(id cluster.OperatorID, folder string, changes ...func(*Con
 		folder = folderOf(w, *w.State.Definition)
 	}
 	cfg := Config{Folder: folder, Self: testpool.Record(id), Identity: testpool.Identity(id), Dial: w.dial}
+	cfg.Witnesses = w.ledger.Witnesses(uint32(id))
 	for _, change := range changes {
 		change(&cfg)
 	}

@@ -33,3 +33,11 @@ func (c Config) ExecutionNodes(network duty.Network, consensus *beacon.Client, o
 func (o *operator) executionNodes(c Config) ([]*execution.Client, error) {
 	return c.ExecutionNodes(o.record.Network, o.node, o.seams.Sockets)
 }
+
+// witnesses returns the beacon nodes. Until a person has confirmed our chain spec, they are held to the pool's.
+func (o *operator) witnesses(ofPool duty.ChainSpec) []execution.Witness {
+	if o.pinned.waiting() {
+		return execution.Witnesses(o.node.On(o.record.Network, ofPool))
+	}
+	return execution.Witnesses(o.node)
+}

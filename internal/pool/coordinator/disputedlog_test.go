@@ -47,9 +47,12 @@ func TestAVoidRecordIsNotPaidForAgainOnOneNodesWord(t *testing.T) {
 					w.ledger.SetFault(poolsNode+1, ledger.Fault{Down: true})
 					time.Sleep(epochLength / slotsPerEpoch)
 				})
-				_, err := w.pool.Create(w.within(30))
-				w.equal("records", w.laneLength(), 2)
-				w.refused(refusal, err)
+				outcome, err := w.pool.Create(w.within(30))
+				if w.equal("records", w.laneLength(), 2); spares == nil {
+					w.fails(refusal, outcome)
+				} else {
+					w.refused(refusal, err)
+				}
 			})
 		})
 	}

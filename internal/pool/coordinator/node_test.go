@@ -83,7 +83,7 @@ func (n *node) start() {
 	quiet := slog.New(slog.DiscardHandler)
 	logs := logkeeper.New(logkeeper.Config{
 		Folder: n.folder, Self: n.record, Identity: n.identity, Now: time.Now, Log: quiet,
-		Spec: func() duty.ChainSpec { return n.w.spec },
+		Spec: func() duty.ChainSpec { return n.w.spec }, Witnesses: n.w.ledger.Witnesses(uint32(n.record.ID)),
 		Dial: func(_ context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error) {
 			return n.w.nodeOf(to.Identity).call(manifest.KeyOf(key), false)
 		},

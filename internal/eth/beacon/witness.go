@@ -1,0 +1,73 @@
+package beacon
+
+import (
+	"context"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file has a node's word on the execution chain, against which an operator proves a pool's log.
+
+// ValidPayload is an execution block that a node has validated, and that its chain has.
+type ValidPayload struct {
+	Slot duty.Slot // of the beacon block that shows this
+	Hash duty.Root
+}
+
+// ValidPayload returns the latest payload that the block of a slot, or of AtHead, vouches for. An optimistic node gives none.
+//
+// Under Gloas that is the one on which the bid builds. The bid's own may never be revealed, and so nobody may have
+// checked it: a builder can bid with the hash of a header that has any state root.
+func (p Past) ValidPayload(ctx context.Context, slot duty.Slot) (ValidPayload, error) {
+	ctx, cancel := blameless(ctx)
+	defer cancel()
+	block, err := p.admittedHeader(ctx, stateID(slot))
+	if err != nil {
+		return ValidPayload{}, err
+	}
+	body, err := p.Body(ctx, block)
+	if body.Bid != nil {
+		return ValidPayload{block.Slot, body.Bid.Parent}, err
+	}
+	return ValidPayload{block.Slot, body.Payload}, err
+}
+
+// FinalSlot returns the last slot up to which the chain's payloads are final. Under Gloas, the finalised block's own is not.
+func (p Past) FinalSlot(ctx context.Context) (duty.Slot, error) {
+	ctx, cancel := blameless(ctx)
+	defer cancel()
+	block, err := p.admittedHeader(ctx, finalizedID)
+	if err == nil && block.Slot > 0 && p.Chain().RulesAt(block.Slot).SeparatePayload {
+		block.Slot--
+	}
+	return block.Slot, err
+}
+
+func (p Past) admittedHeader(ctx context.Context, id string) (Header, error) {
+	if err := p.client.admit(ctx, p.node); err != nil {
+		return Header{}, err
+	}
+	return p.node.readHeader(ctx, id)
+}
+
+// blameless turns a context's deadline into a cancellation, which does not count against a node's health.
+func blameless(ctx context.Context) (context.Context, context.CancelFunc) {
+	asking, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, cancel)
+	return asking, func() { stop(); cancel() }
+}
+
+// On returns a new client of the same nodes, after a Require.
+func (c *Client) On(network duty.Network, spec duty.ChainSpec) *Client {
+	other := &Client{seams: c.seams}
+	other.wall.Store(c.wall.Load())
+	var nodes []*node
+	for _, n := range c.nodes() {
+		twin := newNode(n.id, n.address, c.seams, nil)
+		twin.http = n.http
+		nodes = append(nodes, twin)
+	}
+	other.nodeList.Store(&nodes)
+	other.Require(network, spec)
+	return other
+}

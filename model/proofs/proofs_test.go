@@ -1,0 +1,175 @@
+// Package proofs searches each small chain, each pair of beacon nodes, and each answer of a lying execution node.
+//
+// The chain has a trunk, and a fork that finality leaves. Beacon nodes are honest, but may lag, follow the fork, be
+// optimistic, or fail after their first answer. A reading must hold only true records as final, and all of those up to its time.
+// Hashes are ideal: a block is its own name, and nobody makes up a header or a proof for a name.
+package proofs
+
+import (
+	"fmt"
+	"iter"
+	"testing"
+)
+
+const slots = 4
+
+// rules has one switch for each rule that a control leaves out.
+type rules struct {
+	noProof          bool // the execution node's lane is believed, as it is if any link from the block's name to it is unchecked
+	nodesFinality    bool // its finalised block is believed
+	finalBeyondHead  bool // a head that lags stands for a later final time
+	takesOptimistic  bool
+	takesOwnBid      bool // under Gloas, a bid's own hash counts as a payload of the chain
+	ownPayloadFinal  bool // under Gloas, the finalised block's payload counts as final
+	finalityOfOthers bool // finality and head may come from two beacon nodes
+}
+
+// lane has a bit for each slot whose payload has a record. A record's time is its slot.
+type lane uint8
+
+func (l lane) through(slot int) lane { return l & (1<<(slot+1) - 1) }
+
+// payload is an execution block. One that nobody has validated may have any state.
+type payload struct {
+	slot int
+	lane lane
+}
+
+// block is a beacon block.
+type block struct {
+	slot     int
+	parent   *block
+	builtOn  payload
+	own      payload
+	unproven bool // its payload has a made-up state, which only an optimistic node has not found out, or no node has seen
+}
+
+func (b *block) at(slot int) *block {
+	for b.slot > slot {
+		b = b.parent
+	}
+	return b
+}
+
+// children yields each block of the next slot: on either payload, with or without a record, and with each false state.
+func (b *block) children(gloas bool) iter.Seq[*block] {
+	return func(yield func(*block) bool) {
+		var bases []payload
+		if !b.unproven {
+			bases = append(bases, b.own)
+		}
+		if gloas {
+			bases = append(bases, b.builtOn)
+		}
+		slot := b.slot + 1
+		for _, base := range bases {
+			for state := range lane(1 << slot) {
+				own := payload{slot, state << 1}
+				if !yield(&block{slot, b, base, own, own.lane.through(slot-1) != base.lane}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// descendants yields a block, and each that can follow it.
+func (b *block) descendants(gloas bool, visit func(*block)) {
+	if visit(b); b.slot < slots {
+		for child := range b.children(gloas) {
+			child.descendants(gloas, visit)
+		}
+	}
+}
+
+// read returns each final reading that a liar can bring about, given a beacon node's head and a finalised slot.
+func (r rules) read(gloas bool, head *block, finalSlot int, take func(payload)) {
+	if !gloas && head.unproven && !r.takesOptimistic {
+		return
+	}
+	if gloas && finalSlot > 0 && !r.ownPayloadFinal {
+		finalSlot--
+	}
+	for claimed := range slots + 1 { // the slot of the liar's head
+		b := head.at(claimed)
+		vouched := b.own
+		if gloas && !r.takesOwnBid {
+			vouched = b.builtOn
+		}
+		states := []lane{vouched.lane}
+		if r.noProof {
+			states = append(states, 0) // of all that it can make up, one will do
+		}
+		for final := range slots + 1 { // that of its finalised block
+			if !r.nodesFinality {
+				final = min(final, finalSlot)
+			}
+			if !r.finalBeyondHead {
+				final = min(final, vouched.slot)
+			}
+			for _, state := range states {
+				take(payload{final, state.through(final)})
+			}
+		}
+	}
+}
+
+// search returns a wrong reading, if there is one, and how many readings have records.
+func (r rules) search(gloas bool) (wrong string, useful int) {
+	genesis := &block{}
+	genesis.descendants(gloas, func(finalised *block) {
+		if !gloas && finalised.unproven {
+			return
+		}
+		// Whatever follows the finalised block may become the chain. The readings must be true of each such future.
+		var futures []lane
+		for child := range finalised.children(gloas) {
+			futures = append(futures, child.builtOn.lane)
+		}
+		check := func(got payload) {
+			useful += int(min(got.lane, 1))
+			for _, future := range futures {
+				if got.slot > finalised.slot || future.through(got.slot) != got.lane {
+					wrong = fmt.Sprintf("it holds %05b as final up to slot %d, and the chain can have %05b, final up to slot %d",
+						got.lane, got.slot, future, finalised.slot)
+				}
+			}
+		}
+		finalised.descendants(gloas, func(head *block) { r.read(gloas, head, finalised.slot, check) })
+		if r.finalityOfOthers && finalised.slot == 1 {
+			genesis.descendants(gloas, func(head *block) { r.read(gloas, head, finalised.slot, check) })
+		}
+		// A node that lags, or follows a fork, has finalised only an ancestor. That is the search for that ancestor.
+	})
+	return wrong, useful
+}
+
+func TestAFinalReadingIsTrueWhateverTheExecutionNodeSays(t *testing.T) {
+	for _, gloas := range []bool{false, true} {
+		wrong, useful := rules{}.search(gloas)
+		t.Logf("Gloas %v: %d readings have records", gloas, useful)
+		if wrong != "" || useful == 0 {
+			t.Errorf("Gloas %v: %s", gloas, wrong)
+		}
+	}
+}
+
+func TestEachControlFails(t *testing.T) {
+	for name, control := range map[string]struct {
+		rules
+		gloas bool
+	}{
+		"noProof":          {rules: rules{noProof: true}},
+		"nodesFinality":    {rules: rules{nodesFinality: true}},
+		"finalBeyondHead":  {rules: rules{finalBeyondHead: true}},
+		"takesOptimistic":  {rules: rules{takesOptimistic: true}},
+		"finalityOfOthers": {rules: rules{finalityOfOthers: true}},
+		"takesOwnBid":      {rules{takesOwnBid: true}, true},
+		"ownPayloadFinal":  {rules{ownPayloadFinal: true}, true},
+	} {
+		wrong, _ := control.search(control.gloas)
+		if t.Logf("%s: %s", name, wrong); wrong == "" {
+			t.Errorf("%s finds nothing", name)
+		}
+	}
+}

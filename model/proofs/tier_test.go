@@ -1,0 +1,5 @@
+package proofs
+
+import "github.com/splitkey/splitkey/internal/lab/tier"
+
+var _ = tier.Default(tier.Slow)
