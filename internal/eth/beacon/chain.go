@@ -114,7 +114,7 @@ func (c *Client) TakeNodesWord(ctx context.Context) error {
 // Chain returns the chain that Require has fixed, once a node has agreed with it and named its forks.
 // It is the same chain every time, and Reexamine keeps its forks current.
 func (c *Client) Chain(ctx context.Context) (*duty.Chain, error) {
-	c.awaitFirstNode(ctx)
+	c.awaitAllNodes(ctx)
 	chain, err := ask(ctx, c, func(context.Context, *node) (*duty.Chain, error) { return c.chain.Load(), nil })
 	mayBeOurs := func(n *node) bool { return !errors.Is(n.snapshot().problem, errOtherNetwork) }
 	if err != nil && !slices.ContainsFunc(c.nodes(), mayBeOurs) {
@@ -123,14 +123,14 @@ func (c *Client) Chain(ctx context.Context) (*duty.Chain, error) {
 	return chain, err
 }
 
-// TakeFirstNodesForks is for a caller that acts on the forks at once, and cannot leave them to Follow. Chain then waits for
-// the first node, since a nearer fallback may not be upgraded. Call it before any request.
-func (c *Client) TakeFirstNodesForks() { c.awaitsFirst = true }
+// TakeAnyNodesForks is for a caller that acts on the forks at once, and signs no duty. A fork then counts if any node has
+// named it, since the others may not be upgraded, and Chain waits for all of them. Call it before any request.
+func (c *Client) TakeAnyNodesForks() { c.takesAnyFork = true }
 
-// awaitFirstNode waits only once for each Require, and leaves half of ctx's time to the fallbacks.
-func (c *Client) awaitFirstNode(ctx context.Context) {
-	nodes, patience := c.nodes(), 3*time.Second
-	if !c.awaitsFirst || len(nodes) == 1 || c.hasAwaited.Swap(true) {
+// awaitAllNodes waits only once for each Require, and leaves half of ctx's time to the caller.
+func (c *Client) awaitAllNodes(ctx context.Context) {
+	patience := 3 * time.Second
+	if !c.takesAnyFork || len(c.nodes()) == 1 || c.hasAwaited.Swap(true) {
 		return
 	}
 	if deadline, bounded := ctx.Deadline(); bounded {
@@ -138,7 +138,52 @@ func (c *Client) awaitFirstNode(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_ = c.admit(ctx, nodes[0]) // the next request reports a failure
+	c.Reexamine(ctx)
+}
+
+// furthestForks returns what that node has said which names the most forks that have come, and then the most in all.
+// A node that has since fallen silent counts too. A tie goes to the one given.
+func (c *Client) furthestForks(furthest health, present duty.Epoch) health {
+	count := func(h health, upTo duty.Epoch) int {
+		versions := map[duty.Version]bool{} // a change of blob parameters repeats one
+		for _, f := range h.forks {
+			if f.Epoch <= upTo {
+				versions[f.Version] = true
+			}
+		}
+		return len(versions)
+	}
+	for _, n := range c.nodes() {
+		seen := n.snapshot()
+		if cmp.Or(count(seen, present)-count(furthest, present), count(seen, maxSlot)-count(furthest, maxSlot)) > 0 {
+			furthest = seen
+		}
+	}
+	return furthest
+}
+
+// ForkSource is what PresentChain asks of a Client.
+type ForkSource interface {
+	Chain(context.Context) (*duty.Chain, error)
+	CurrentSlot(context.Context) (Slots, error)
+	HeadSlot() duty.Slot
+}
+
+// PresentChain is Chain for whatever the forks decide. A node that was not upgraded lacks a fork, and is stuck after it.
+// So this fails unless a node in sync has a block of this epoch, or of the last few slots.
+func PresentChain(ctx context.Context, nodes ForkSource) (*duty.Chain, error) {
+	chain, err := nodes.Chain(ctx)
+	if err != nil {
+		return nil, err
+	}
+	present, _ := chain.SlotAt(time.Now())
+	if _, err := nodes.CurrentSlot(ctx); err != nil {
+		return nil, err
+	}
+	if head := nodes.HeadSlot(); head+maxHeadAge < present && chain.EpochOf(head) < chain.EpochOf(present) {
+		return nil, fmt.Errorf("the beacon node's head is of slot %d, and this is slot %d: it may be stuck, so name another", head, present)
+	}
+	return chain, nil
 }
 
 // admit returns why a node may not be used. It has to show its chain again after each loss of contact.

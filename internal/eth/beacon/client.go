@@ -47,8 +47,8 @@ type Client struct {
 	omissions       omissions
 	payloadDeadline atomic.Pointer[payloadDeadline] // of the last slot that was asked about
 
-	awaitsFirst bool // from TakeFirstNodesForks
-	hasAwaited  atomic.Bool
+	takesAnyFork bool // from TakeAnyNodesForks
+	hasAwaited   atomic.Bool
 
 	chain      atomic.Pointer[duty.Chain]
 	mu         sync.Mutex

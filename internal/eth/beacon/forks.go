@@ -96,6 +96,9 @@ func (c *Client) chooseForks() {
 	if i := slices.IndexFunc(inContact, func(h health) bool { return h.leftBehind(chosen, chain, present) }); i >= 0 {
 		chosen = inContact[i]
 	}
+	if c.takesAnyFork {
+		chosen = c.furthestForks(chosen, chain.EpochOf(present))
+	}
 	chain.SetForks(withBuiltInForks(Claim{Network: network, forks: chosen.forks}))
 	chain.SetBlobLimits(chosen.blobLimits)
 }

@@ -4,8 +4,6 @@ import (
 	"net/http"
 	"testing"
 	"time"
-
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // A service keeps one client, and calls Require for each job.
@@ -31,7 +29,7 @@ func (d farAway) RoundTrip(r *http.Request) (*http.Response, error) {
 // besideAnOldFallback has only the first node know of a fork.
 func besideAnOldFallback(t *testing.T, trouble func(*rig)) {
 	several(t, 2, func(r *rig) {
-		r.client.TakeFirstNodesForks()
+		r.client.TakeAnyNodesForks()
 		r.nodes[0].forks, r.nodes[1].forks = []fork{{fuluVersion, 0}, {unknownVersion, 9}}, []fork{{fuluVersion, 0}}
 		trouble(r)
 		if chain, err := r.client.Chain(r.t.Context()); err == nil && chain.ForkAt(9).Version != unknownVersion {
@@ -48,15 +46,36 @@ func TestANearFallbackHidesNoForkOfADistantNode(t *testing.T) {
 	})
 }
 
+// A node that lacks a fork takes no block after it.
 func TestAnOldFallbackHidesNoForkOfADeadNode(t *testing.T) {
-	known.Bug(t, "W1865", "the fallback's forks count")
-	besideAnOldFallback(t, func(r *rig) { r.nodes[0].dead = true })
+	for _, isStuck := range []bool{false, true} {
+		several(t, 2, func(r *rig) {
+			r.client.TakeAnyNodesForks()
+			r.nodes[0].dead, r.nodes[1].empty = true, map[uint64]bool{}
+			fork := 9 * uint64(r.spec().SlotsPerEpoch)
+			for slot := range uint64(maxHeadAge + 1) {
+				r.nodes[1].empty[fork+slot] = isStuck
+			}
+			r.at(float64(fork+maxHeadAge)+0.5, func() {})
+			if _, err := PresentChain(r.t.Context(), r.client); (err != nil) != isStuck {
+				t.Errorf("the fallback is stuck: %v, and its forks give %v", isStuck, err)
+			}
+		})
+	}
+}
+
+func TestAForkOutlastsTheNodeThatHasNamedIt(t *testing.T) {
+	besideAnOldFallback(t, func(r *rig) {
+		ok(r.client.Chain(r.t.Context()))
+		r.locked(func() { r.nodes[0].dead = true })
+		r.client.Reexamine(r.t.Context())
+		r.client.Reexamine(r.t.Context())
+	})
 }
 
 func TestAnOldFirstNodeHidesNoForkOfAFallback(t *testing.T) {
-	known.Bug(t, "W1865", "the old node's forks count")
 	several(t, 2, func(r *rig) {
-		r.client.TakeFirstNodesForks()
+		r.client.TakeAnyNodesForks()
 		r.nodes[0].forks, r.nodes[1].forks = []fork{{fuluVersion, 0}}, []fork{{fuluVersion, 0}, {unknownVersion, 9}}
 		if chain, err := r.client.Chain(r.t.Context()); err == nil && chain.ForkAt(9).Version != unknownVersion {
 			t.Error("the old node's forks count")

@@ -87,11 +87,16 @@ func newClient(endpoint beacon.Endpoint, cfg Config) *Client {
 // Name returns the node's host and port, which are no secret.
 func (c *Client) Name() string { return c.endpoint.Name }
 
-// Anew returns a client of the same node, with the same headers, that has learnt nothing yet and asks consensus for the chain id.
-func (c *Client) Anew(consensus *beacon.Client) *Client {
+// Anew returns a client of the same node, with the same headers, that has learnt nothing of it yet.
+// It takes the chain id from one of some clients that has learnt that, and otherwise asks consensus.
+func (c *Client) Anew(consensus *beacon.Client, knowing []*Client) *Client {
 	cfg := c.cfg
 	cfg.ChainID = consensus.ChainID
-	return newClient(c.endpoint, cfg)
+	fresh := newClient(c.endpoint, cfg)
+	for _, other := range knowing {
+		fresh.wanted.CompareAndSwap(0, other.wanted.Load())
+	}
+	return fresh
 }
 
 // IsSameAs reports whether two clients reach the same node in the same way.

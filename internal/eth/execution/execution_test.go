@@ -266,6 +266,8 @@ func FuzzAnswers(f *testing.F) {
 	f.Add([]byte(`{"jsonrpc":"2.0","result":[{"data":"0x00"}]}`))
 	f.Add([]byte(`{"jsonrpc":"2.0","result":[` + strings.Repeat("{},", 50_000) + `{}]}`))
 	f.Add([]byte(`{"jsonrpc":"2.0","result":"0x` + strings.Repeat("00", 96) + `"}`))
+	f.Add([]byte(`{"jsonrpc":"2.0","result":{"storageProof":[{"proof":["0xc0"]}],"accountProof":[` + strings.Repeat(`"0x",`, 50_000) + `"0x"]}}`))
+	sealed := testpool.Must(ledger.New(ledger.Config{}).Connect(f.Context(), 1).Head(f.Context()))
 	f.Fuzz(func(t *testing.T, answer []byte) {
 		node := ledger.Connect(t.Context(), ledger.ChainID, answering(http.StatusOK, answer))
 		for _, ask := range []func(){

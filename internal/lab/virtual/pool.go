@@ -145,6 +145,7 @@ func (pool *Pool) connect(p *coordinator.Pool) *beacon.Client {
 	n.must(err)
 	spec, err := p.ChainSpec()
 	n.must(err)
+	node.TakeAnyNodesForks()
 	node.Require(p.Definition().Network, spec)
 	node.KnowIzarKeys(p.IzarKeys)
 	p.Beacon = node

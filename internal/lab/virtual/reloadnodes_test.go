@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
 )
@@ -87,7 +86,6 @@ func TestAReloadAddsNodesOfBothKindsBesideADeadBeaconNode(t *testing.T) {
 
 func TestAReloadKeepsTheLastExecutionNodeWhileNoBeaconNodeAnswers(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M1923", "the reload takes a dead execution node")
 	virtual.Run(t, virtual.Options{Scenario: "slots: 6", Allow: mayMissDuties}, func(n *virtual.Network) {
 		o := n.Operator(1)
 		healthy, dead := o.AddNode(), o.AddNode()

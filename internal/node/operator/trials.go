@@ -56,7 +56,7 @@ func (t nodeTrial) tryExecutionNodes(ctx context.Context, next Config) error {
 	if err != nil || t.hasExecutionNodes(nodes) {
 		return err
 	}
-	// Both lists get a private chain's id from the new beacon nodes, since those in force may be dead.
+	// Unless we know a private chain's id, both lists get it from the new beacon nodes, since those in force may be dead.
 	consensus, err := t.newBeaconClient(next.Beacon...)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (t nodeTrial) tryExecutionNodes(ctx context.Context, next Config) error {
 	lists, errs := [][]*execution.Client{slices.Clone(t.logs.Nodes()), nodes}, make([]error, 2)
 	for _, list := range lists {
 		for i := range list {
-			list[i] = list[i].Anew(consensus)
+			list[i] = list[i].Anew(consensus, t.logs.Nodes())
 		}
 	}
 	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = t.findExecutionHead(ctx, lists[i]) })

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -40,5 +41,34 @@ func TestAnOrderThatOutlastsIzarGetsNoDeposit(t *testing.T) {
 					[]any{len(w.deposits("pool")), w.theValidator().Newest() != nil}, []any{0, isMade})
 			})
 		})
+	}
+}
+
+// stuckNode is one that was not upgraded for a fork that has come.
+type stuckNode struct{ coordinator.Beacon }
+
+func (stuckNode) HeadSlot() duty.Slot { return 0 }
+
+type deadNode struct{ coordinator.Beacon }
+
+func (deadNode) Chain(context.Context) (*duty.Chain, error) { return nil, errors.New("down") }
+
+func TestNoDepositIsWrittenUnlessANodeAtThePresentNamesTheForks(t *testing.T) {
+	for _, step := range []string{"dealing", "saving"} {
+		for _, isDead := range []bool{false, true} {
+			inWorld(t, 4, func(w *world) {
+				healthy := w.pool.Beacon
+				w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{}))
+				w.killedAt(step, 1, func(ctx context.Context) { _, _ = w.pool.Create(ctx) })
+				if w.pool.Beacon = (stuckNode{healthy}); isDead {
+					w.pool.Beacon = deadNode{healthy}
+				}
+				w.fails("cannot find out whether the chain still takes deposits", must(w.pool.Resume(w.Context())))
+				w.equal("deposits", len(w.deposits("pool")), 0)
+				w.pool.Beacon = healthy
+				w.done(w.pool.Resume(w.Context()))
+				w.equal("deposits", len(w.deposits("pool")), 1)
+			})
+		}
 	}
 }

@@ -112,7 +112,7 @@ func (p *Pool) makeKeys(ctx context.Context, maker izarkeys.Pool, request izarke
 }
 
 func (p *Pool) checkOutlastsFork(ctx context.Context, terms *mandate.Ceremony) error {
-	chain, err := p.Chain(ctx)
+	chain, err := p.presentChain(ctx)
 	if err != nil {
 		return fmt.Errorf("we cannot tell whether the keys would last until Izar: %w", err)
 	}

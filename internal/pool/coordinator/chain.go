@@ -17,9 +17,7 @@ import (
 
 // Beacon is what a pool asks of a beacon node.
 type Beacon interface {
-	Chain(context.Context) (*duty.Chain, error)
-	CurrentSlot(context.Context) (beacon.Slots, error)
-	HeadSlot() duty.Slot // as CurrentSlot has found it
+	beacon.ForkSource
 	Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)
@@ -55,6 +53,14 @@ func (p *Pool) Chain(ctx context.Context) (*duty.Chain, error) {
 			chain.GenesisValidatorsRoot, ours)
 	}
 	return chain, nil
+}
+
+// presentChain is Chain for whatever the forks decide.
+func (p *Pool) presentChain(ctx context.Context) (*duty.Chain, error) {
+	if _, err := p.Chain(ctx); err != nil {
+		return nil, err
+	}
+	return beacon.PresentChain(ctx, p.Beacon)
 }
 
 // OnChain returns the states of those keys that the chain knows, from a node that is in sync.

@@ -213,10 +213,16 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 	}
 	gate := c.planner().Gate()
 	open := filter(c.State().InOrder(), c.mayMake)
-	isTooLate := len(open) > 0 && c.hasIzarCome()
+	var noDeposits error
+	if len(open) > 0 {
+		noDeposits = c.checkTakesDeposits(c.ctx)
+	}
+	if errors.Is(noDeposits, errIzarHasCome) {
+		noDeposits = fmt.Errorf("%w: run `splitkey pool discard`", noDeposits)
+	}
 	for _, v := range open {
-		if isTooLate {
-			jobs = append(jobs, keyjob.Refused(v.ValidatorID, fmt.Errorf("%w: run `splitkey pool discard`", errIzarHasCome)))
+		if noDeposits != nil {
+			jobs = append(jobs, keyjob.Refused(v.ValidatorID, noDeposits))
 		} else if misfit := gate.Fits(v, v.Open.Members); misfit != nil {
 			jobs = append(jobs, keyjob.Refused(v.ValidatorID, misfit))
 		} else {

@@ -117,6 +117,9 @@ func (c *command) exitTerms(validators []*validator, firstIndex *duty.ValidatorI
 	if err != nil {
 		return terms, err
 	}
+	if _, err := c.presentChain(c.ctx); err != nil {
+		return terms, err
+	}
 	if now.Chain.RulesIn(now.Epoch()).HashBased {
 		return terms, errors.New("since Izar, the chain takes no signed exit: run `splitkey pool request exit`")
 	}

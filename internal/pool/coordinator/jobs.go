@@ -120,10 +120,13 @@ func (c *command) signDeposits(jobs []*keyjob.Job) error {
 			c.deposits[j] = nil
 		}
 	}
-	if len(all) > 0 && c.hasIzarCome() {
+	if len(all) > 0 {
+		err = c.checkTakesDeposits(c.ctx)
+	}
+	if err != nil {
 		for _, first := range all {
 			if j := done[first.Certificate.ValidatorID]; j.Generation == 0 {
-				j.Err = errIzarHasCome
+				j.Err = err
 			} else {
 				c.deposits[j] = nil
 			}

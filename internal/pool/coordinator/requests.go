@@ -163,13 +163,10 @@ func (p *Pool) checkTakesDeposits(ctx context.Context) error {
 
 var errIzarHasCome = errors.New("since Izar, the chain only refunds a deposit for a BLS key, and this release writes no other")
 
-// hasIzarCome is for an order that was begun earlier.
-func (c *command) hasIzarCome() bool { return errors.Is(c.checkTakesDeposits(c.ctx), errIzarHasCome) }
-
 func (p *Pool) presentRules(ctx context.Context) (*duty.Rules, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
 	defer cancel()
-	chain, err := p.Chain(ctx)
+	chain, err := p.presentChain(ctx)
 	if err != nil {
 		return nil, err
 	}

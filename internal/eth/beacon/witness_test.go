@@ -1,0 +1,48 @@
+package beacon
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// blockOfSlot9 is a node whose head, and whose finalised block, has a payload 1. Under Gloas, its bid builds on payload 2.
+type blockOfSlot9 struct{ optimistic bool }
+
+func (b blockOfSlot9) RoundTrip(r *http.Request) (*http.Response, error) {
+	data := fmt.Sprintf(`{"root":"%v","header":{"message":{"slot":"9"}}}`, duty.Root{9})
+	if strings.Contains(r.URL.Path, "/blinded_blocks/") {
+		data = fmt.Sprintf(`{"message":{"slot":"9","body":{"execution_payload_header":{"block_hash":"%v"}}}}`, duty.Root{1})
+	} else if strings.Contains(r.URL.Path, "/blocks/") {
+		data = fmt.Sprintf(`{"message":{"slot":"9","body":{"signed_execution_payload_bid":{"message":`+
+			`{"block_hash":"%v","parent_block_hash":"%v"}}}}}`, duty.Root{1}, duty.Root{2})
+	}
+	answer := httptest.NewRecorder()
+	fmt.Fprintf(answer, `{"execution_optimistic":%v,"data":%s}`, b.optimistic, data)
+	return answer.Result(), nil
+}
+
+func TestANodeVouchesOnlyForAPayloadThatItHasValidated(t *testing.T) {
+	for fork, want := range map[string]struct {
+		payload duty.Root
+		final   duty.Slot
+	}{duty.Fulu: {duty.Root{1}, 9}, duty.Gloas: {duty.Root{2}, 8}} {
+		several(t, 1, func(r *rig) {
+			ok(r.client.Chain(r.t.Context())).SetForks([]duty.Fork{{Name: fork}})
+			past := r.client.Pasts()[0]
+			past.node.http.Transport = blockOfSlot9{}
+			payload, final := ok(past.ValidPayload(r.t.Context(), AtHead)), ok(past.FinalSlot(r.t.Context()))
+			if payload != (ValidPayload{9, want.payload}) || final != want.final {
+				t.Errorf("under %s it vouches for %v, and slot %d is final", fork, payload, final)
+			}
+			past.node.http.Transport = blockOfSlot9{optimistic: true}
+			if payload, err := past.ValidPayload(r.t.Context(), AtHead); err == nil {
+				t.Errorf("under %s an optimistic node vouches for %v", fork, payload)
+			}
+		})
+	}
+}
