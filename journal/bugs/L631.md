@@ -1,6 +1,6 @@
 # L631: a node that says "failed" of a sound transaction causes a second payment
 
-**Status.** Fixed beside an honest fallback, and for a false status alone. Open for an only node that forges a whole story.
+**Status.** Fixed. A person who runs the command again, on a liar's word, can still pay again.
 
 **Found by.** The author of the fix for [L601](L601.md), as what that fix leaves.
 
@@ -10,10 +10,12 @@
 
 **Fix.** Only a receipt that shows a lack of gas buys a nonce, and any other node's good receipt overrules it. A void record is not sent again while another node with a recent head has a different log.
 
-**What is left.** A reorg really can leave a transaction short of gas, or put two records in the wrong order, and the tests of reorgs demand that the command then pays again. A lying only node can give, answer for answer, what an honest one gives after such a reorg. Nothing that an execution node says is signed, so no rule of ours tells the two apart. It would take a light client of the beacon chain.
+**What that left.** A reorg really can leave a transaction short of gas, or put two records in the wrong order, and the tests of reorgs demanded that the command then pays again. A lying only node can give, answer for answer, what an honest one gives after such a reorg. Nothing that an execution node says is signed, so no rule of ours tells the two apart. It would take a light client of the beacon chain.
 
 **An attempt that failed.** We let no failed receipt buy a nonce. The marked test then passed, as did 24 more of the wallet's 26. `TestRecordsLandThoughAReorgMakesThemTheirLanesFirst` failed: after an honest reorg, no record landed. And the payment only moves to the repeat. That must send again after such a reorg, and a liar that also hides the record shows it the same answers. The attempt was taken out.
 
-**Cost.** One request to each fallback after a failed receipt, and two before a void record is sent again. A fallback on another branch ends such a command after five minutes, with both nodes' names.
+**The second fix.** So the command no longer decides on one node's word. It pays again only if a second node shows the failed receipt, or the same log with the void record. With a second node that is silent it waits, and with none it stops and says how to go on. A URL that is named twice is one node. The test of the reorg has a second node now.
 
-**Test.** `TestAFalseReceiptCostsNoSecondPayment`, `TestAFallbackOverrulesAForgedLackOfGas` and `TestAVoidRecordIsPaidForAgainOnlyIfNoNodeDisputesTheLog`. Expected to fail: `TestAnOnlyNodeThatForgesALackOfGasCostsNoSecondPayment`.
+**Cost.** After such a reorg, a pool with one node must run its command again. One request to each fallback after a failed receipt, and two before a void record is sent again. A fallback on another branch ends such a command after five minutes, with both nodes' names.
+
+**Test.** `TestAFalseReceiptCostsNoSecondPayment`, `TestAFallbackOverrulesAForgedLackOfGas`, `TestAVoidRecordIsPaidForAgainOnlyIfNoNodeDisputesTheLog`, `TestAVoidRecordIsNotPaidForAgainOnOneNodesWord` and `TestAnOnlyNodeThatForgesALackOfGasCostsNoSecondPayment`.

@@ -86,26 +86,31 @@ type WinningBid struct {
 
 // Body reads a block. It asks for a form without the payload, which a node would have to fetch from its execution node.
 func (p Past) Body(ctx context.Context, block Header) (Body, error) {
-	r, parse := request{path: "/eth/v2/beacon/blocks/" + block.Root.String(), limit: maxPastBlock}, parseBody
-	rules := p.Chain().RulesAt(block.Slot)
+	_, body, err := p.readBody(ctx, block.Root.String(), p.Chain().RulesAt(block.Slot), block.Slot)
+	return body, err
+}
+
+// readBody reads a block of a fork, which must be of a slot unless that is AtHead.
+func (p Past) readBody(ctx context.Context, id string, rules *duty.Rules, wanted duty.Slot) (duty.Slot, Body, error) {
+	r, parse := request{path: "/eth/v2/beacon/blocks/" + id, limit: maxPastBlock}, parseBody
 	switch {
 	case rules.HashBased:
 		r.accept, parse = contentSSZ, parseIzarBody
 	case !rules.SeparatePayload:
-		r.path = "/eth/v1/beacon/blinded_blocks/" + block.Root.String()
+		r.path = "/eth/v1/beacon/blinded_blocks/" + id
 	}
 	answer, _, err := p.node.call(ctx, r)
 	if err != nil {
-		return Body{}, markNoHistory(err)
+		return 0, Body{}, markNoHistory(err)
 	}
 	slot, body, err := parse(answer)
-	if err == nil && (slot != block.Slot || body.Payload == duty.Root{} || (body.Bid != nil) != rules.SeparatePayload) {
+	if err == nil && (wanted != AtHead && slot != wanted || body.Payload == duty.Root{} || (body.Bid != nil) != rules.SeparatePayload) {
 		err = errors.New("the answer is another block, or names no payload")
 	}
 	if err != nil {
-		return Body{}, p.node.failed(r, err)
+		return 0, Body{}, p.node.failed(r, err)
 	}
-	return body, nil
+	return slot, body, nil
 }
 
 func parseBody(answer []byte) (duty.Slot, Body, error) {

@@ -21,33 +21,38 @@ type ValidPayload struct {
 func (p Past) ValidPayload(ctx context.Context, slot duty.Slot) (ValidPayload, error) {
 	ctx, cancel := blameless(ctx)
 	defer cancel()
-	block, err := p.admittedHeader(ctx, stateID(slot))
-	if err != nil {
+	if err := p.client.admit(ctx, p.node); err != nil {
 		return ValidPayload{}, err
 	}
-	body, err := p.Body(ctx, block)
-	if body.Bid != nil {
-		return ValidPayload{block.Slot, body.Bid.Parent}, err
+	present, _ := p.Chain().SlotAt((*p.client.wall.Load())())
+	id, rules := stateID(slot), p.Chain().RulesAt(min(slot, present))
+	// Only a header tells which form a head has in a fork's first epoch, and whether a block in SSZ is optimistic.
+	if rules.HashBased || rules != p.Chain().RulesIn(max(p.Chain().EpochOf(present), 1)-1) {
+		block, err := p.node.readHeader(ctx, id)
+		if err != nil {
+			return ValidPayload{}, err
+		}
+		id, rules, slot = block.Root.String(), p.Chain().RulesAt(block.Slot), block.Slot
 	}
-	return ValidPayload{block.Slot, body.Payload}, err
+	slot, body, err := p.readBody(ctx, id, rules, slot)
+	if body.Bid != nil {
+		return ValidPayload{slot, body.Bid.Parent}, err
+	}
+	return ValidPayload{slot, body.Payload}, err
 }
 
 // FinalSlot returns the last slot up to which the chain's payloads are final. Under Gloas, the finalised block's own is not.
 func (p Past) FinalSlot(ctx context.Context) (duty.Slot, error) {
 	ctx, cancel := blameless(ctx)
 	defer cancel()
-	block, err := p.admittedHeader(ctx, finalizedID)
+	if err := p.client.admit(ctx, p.node); err != nil {
+		return 0, err
+	}
+	block, err := p.node.readHeader(ctx, finalizedID)
 	if err == nil && block.Slot > 0 && p.Chain().RulesAt(block.Slot).SeparatePayload {
 		block.Slot--
 	}
 	return block.Slot, err
-}
-
-func (p Past) admittedHeader(ctx context.Context, id string) (Header, error) {
-	if err := p.client.admit(ctx, p.node); err != nil {
-		return Header{}, err
-	}
-	return p.node.readHeader(ctx, id)
 }
 
 // blameless turns a context's deadline into a cancellation, which does not count against a node's health.
