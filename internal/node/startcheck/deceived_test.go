@@ -32,7 +32,7 @@ func TestMembersWhoseNodesBothLieCannotTellAMoveFromNone(t *testing.T) {
 			for _, node := range []uint32{1, 2, 3} {
 				w.ledger.SetFault(node, ledger.Fault{ForkAfter: 11 * 32, Finalizes: true})
 			}
-			w.setVersion(4, 0)
+			w.link(4, false)
 			if hasMoved {
 				w.write(func() { w.Reshare(key, []id{2, 3, 4, 5}) })
 			}
