@@ -56,18 +56,20 @@ func (deadNode) Chain(context.Context) (*duty.Chain, error) { return nil, errors
 func TestNoDepositIsWrittenUnlessANodeAtThePresentNamesTheForks(t *testing.T) {
 	for _, step := range []string{"dealing", "saving"} {
 		for _, isDead := range []bool{false, true} {
-			inWorld(t, 4, func(w *world) {
-				healthy := w.pool.Beacon
-				w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{}))
-				w.killedAt(step, 1, func(ctx context.Context) { _, _ = w.pool.Create(ctx) })
-				if w.pool.Beacon = (stuckNode{healthy}); isDead {
-					w.pool.Beacon = deadNode{healthy}
-				}
-				w.fails("cannot find out whether the chain still takes deposits", must(w.pool.Resume(w.Context())))
-				w.equal("deposits", len(w.deposits("pool")), 0)
-				w.pool.Beacon = healthy
-				w.done(w.pool.Resume(w.Context()))
-				w.equal("deposits", len(w.deposits("pool")), 1)
+			t.Run(fmt.Sprint(step, ", dead: ", isDead), func(t *testing.T) {
+				inWorld(t, 4, func(w *world) {
+					healthy := w.pool.Beacon
+					w.ok(w.pool.Plan([][]id{four}, planner.ValidatorOptions{}))
+					w.killedAt(step, 1, func(ctx context.Context) { _, _ = w.pool.Create(ctx) })
+					if w.pool.Beacon = (stuckNode{healthy}); isDead {
+						w.pool.Beacon = deadNode{healthy}
+					}
+					w.fails("cannot find out whether the chain still takes deposits", must(w.pool.Resume(w.Context())))
+					w.equal("deposits", len(w.deposits("pool")), 0)
+					w.pool.Beacon = healthy
+					w.done(w.pool.Resume(w.Context()))
+					w.equal("deposits", len(w.deposits("pool")), 1)
+				})
 			})
 		}
 	}
