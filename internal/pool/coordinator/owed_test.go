@@ -51,7 +51,7 @@ func TestASnapshotWritesNoFreshDepositForAStakedKey(t *testing.T) {
 			return sparseNode{world: w, queued: map[tbls.PublicKey]bool{key: true}}
 		}, 1, 0},
 		"no queue":   {func(w *world, _ tbls.PublicKey) sparseNode { return sparseNode{world: w, noQueue: errors.New("500")} }, 1, 1},
-		"stuck node": {func(w *world, _ tbls.PublicKey) sparseNode { return sparseNode{world: w, lag: 2 * slotsPerEpoch} }, 1, 1},
+		"stuck node": {func(w *world, _ tbls.PublicKey) sparseNode { return sparseNode{world: w, lag: 2 * slotsPerEpoch} }, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 4, func(w *world) {
@@ -60,7 +60,13 @@ func TestASnapshotWritesNoFreshDepositForAStakedKey(t *testing.T) {
 				w.ok(w.pool.ReadLog(w.Context()))
 				w.pool.Beacon = c.node(w, w.pool.State().InOrder()[0].PublicKey)
 				w.plan(four)
-				outcome := w.done(w.pool.Create(w.Context()))
+				outcome, err := w.pool.Create(w.Context())
+				if c.fresh == 0 { // such a node cannot rule Izar out either
+					w.refused("it may be stuck", err)
+					w.equal("deposits", len(w.deposits("pool")), 0)
+					return
+				}
+				w.done(outcome, err)
 				w.equal("fresh deposits, and doubtful files", []int{len(w.deposits("pool")), len(outcome.Recovered)}, []int{c.fresh, c.recovered})
 			})
 		})
