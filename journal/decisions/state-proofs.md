@@ -35,7 +35,7 @@ No old state is needed. A view from a busy head also needs the beacon node's wor
 | Requests for a new head | 2 blocks, 2 calls | 2 blocks, 1 proof, 1 beacon block. Under Gloas, 1 block more |
 | and for a new final block | 2 calls | 1 beacon header |
 | A lane at rest, in most slots | 1 call | the same. It is unproved, and can only put a reading off, by 16 slots at most |
-| An idle operator's requests in a slot, of a budget of 2.9 | BEFORE | AFTER |
+| An idle operator's requests in a slot, of a budget of 2.9 | not measured | 2.73 |
 
 In duties, nothing while both nodes are well. While no beacon node answers, the log is unread too: such a member did no duty anyway, but now gives no fresh view to a peer that restarts, and signs no exit. Under Gloas a record shows a slot later. Reth's default window of proofs is zero blocks, so it needs a flag.
 
@@ -43,7 +43,9 @@ In duties, nothing while both nodes are well. While no beacon node answers, the 
 
 - `model/proofs` searches all chains of four slots, with and without Gloas. No reading is wrong, and each of seven controls fails. It has no empty slots, and no busy heads.
 - `contracts/twin` holds the header's hash and the verifier to go-ethereum v1.17, under Osaka and Amsterdam, and the simulated chain's trie to its trie.
-REAL
+- `devnet interop --life --slot 2s`, on Prysm v7.1.6 and geth v1.17.12, with three shared cores: five operators read the log by proofs through a deployment, an import and a creation, and the four imported keys then voted. No reading failed once the contracts were final. The run was ended by hand there, before its replacement and its stop. Its build still asked for the head's header.
+- On that chain, `splitkey doctor` met a proxy before geth. It refused a proof from 100 blocks earlier, that proof beside its own state root under the true hash, and a refusal. The honest proof had 2 KB, and took 1.7 ms. One from mainnet is longer. No real node has run Gloas.
+
 ## Wrong guesses
 
 - The first form asked for the beacon head's header and then its block. A test that counts requests for headers failed, so it now asks for the block alone, except in a fork's first epoch and under Izar.
