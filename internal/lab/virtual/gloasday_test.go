@@ -223,3 +223,18 @@ func TestAKeyThatNoBuilderHasBarsNoBid(t *testing.T) {
 		}
 	})
 }
+
+// The nodes' execution clients stop between a block and its payload. Only that slot's votes rest on nothing unverified.
+func TestANodeWhosePayloadsStayUnverifiedStopsItsOperator(t *testing.T) {
+	t.Parallel()
+	scenario := gloasDay(`slots: 10, gloas_epoch: 0, proposal_share: 0, block_ms: [500, 500], payload_ms: [1000, 1000], dialects: [grandine],
+events: [{at: 2.08, for: 5, who: all, do: optimistic}]`)
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		n.RunTo(3.5)
+		if n.Operator(1).Status().Ready {
+			n.T.Error("the operator is ready")
+		}
+		n.ExpectNoneLanded(3, 7)
+		n.ExpectAllLanded(8, 10)
+	})
+}
