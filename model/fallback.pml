@@ -1,5 +1,5 @@
 /*
- * The fallback of an epoch's first slot: internal/core/qbft/fallback.go, and Behind in internal/core/engine/heads.go.
+ * The fallback of an epoch's first slot: internal/core/qbft/fallback.go, and Behind in internal/core/agreement/headvote.go.
  * README.md has the properties, the abstractions and the switches.
  */
 #include "common.h"

@@ -1,5 +1,5 @@
 /*
- * The two statements of a payload attestation: internal/core/engine/payloadvotes.go.
+ * The two statements of a payload attestation: internal/core/agreement/payloadvote.go.
  * README.md has the properties, the abstractions and the switches.
  */
 #include "common.h"

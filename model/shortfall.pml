@@ -1,5 +1,5 @@
 /*
- * When a go-ahead counts before the last call: internal/core/engine/shortfall.go.
+ * When a go-ahead counts before the last call: internal/core/proposal/shortfall.go.
  *
  * Member m leads round m+1. One honest member's view is searched, since liars can tell each member something else.
  * README.md has the properties, the abstractions and the switches.

@@ -1,5 +1,5 @@
 /*
- * A false sum: Checking in internal/core/qbft/judge.go, and internal/core/engine/sums.go.
+ * A false sum: Checking in internal/core/qbft/judge.go, and internal/core/agreement/sum.go.
  * README.md has the properties, the abstractions and the switches.
  */
 #include "common.h"

@@ -1,5 +1,5 @@
 /*
- * How the leaders of one proposal share its time: internal/core/engine/turns.go.
+ * How the leaders of one proposal share its time: internal/core/proposal/turns.go.
  *
  * Time is counted in hops, and a hop is one message's way to a quorum. The honest members keep the same time.
  * README.md has the properties, the abstractions and the switches.

@@ -29,7 +29,8 @@ var productOrder = []string{
 	"keys/ceremony", "keys/keyapi", "keys/dkg", "keys/addressbook", "keys/sharedb", "keys/izarkey", "keys/mandatefile",
 	"keys/clusterfile", "keys/poollog", "keys/poolstate", "keys/mandate", "keys/lane", "keys/manifest", "keys/migrate",
 
-	"core/engine", "core/recovery", "core/wire", "core/slashing", "core/cluster", "core/qbft",
+	"core/engine", "core/proposal", "core/blockbody", "core/agreement", "core/heads", "core/instance",
+	"core/recovery", "core/wire", "core/slashing", "core/cluster", "core/qbft",
 
 	"eth/wallet", "eth/execution", "eth/trie", "eth/request", "eth/anchor", "eth/beacon", "eth/deposit", "eth/duty", "eth/izar",
 	"eth/heze", "eth/rlp",

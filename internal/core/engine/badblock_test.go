@@ -11,6 +11,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -52,7 +53,7 @@ func TestALeaderIsNotBlamedForABlockThatItHadToProposeAgain(t *testing.T) {
 	g := newGloasNetwork(t, 4, firstSlot, duty.PolicyChange{Policy: duty.Policy{Builder: true}})
 	first := duty.Duty{Kind: duty.KindProposal, Slot: proposalSlot}
 	id := wire.InstanceOf(g.committee(), first)
-	voters := engine.Voters(g.keys.Cluster, id)
+	voters := agreement.Voters(g.keys.Cluster, id)
 	leader := func(r qbft.Round) cluster.OperatorID { return g.committee().Members[voters.Leader(r)] }
 	liar := leader(1)
 

@@ -12,6 +12,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/electra"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
+	"github.com/splitkey/splitkey/internal/core/blockbody"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -50,7 +52,7 @@ func newProposal(t testing.TB, members, size int) *proposal {
 	p := &proposal{network: newNetwork(t, members), sizes: map[cluster.OperatorID]int{}, asked: -1}
 	d := duty.Duty{Kind: duty.KindProposal, Slot: proposalSlot}
 	p.id = wire.InstanceOf(p.committee(), d)
-	voters := engine.Voters(p.keys.Cluster, p.id)
+	voters := agreement.Voters(p.keys.Cluster, p.id)
 	for r := range qbft.Round(members) {
 		p.leaders = append(p.leaders, p.committee().Members[voters.Leader(r+1)])
 	}
@@ -333,10 +335,10 @@ func TestALargeBodyLeavesTheUplinksQueueShort(t *testing.T) {
 
 func TestVotesGoOnWhileALiarsBlocksAreParsed(t *testing.T) {
 	p := newProposal(t, 4, smallBlock)
-	var parses []engine.ParseBody
+	var parses []blockbody.ParseBody
 	victim := p.leaders[1]
 	p.hold = func(m *member, action engine.Action) bool {
-		parse, isParse := action.(engine.ParseBody)
+		parse, isParse := action.(blockbody.ParseBody)
 		if isParse && m.Self == victim {
 			parses = append(parses, parse)
 		}
@@ -363,7 +365,7 @@ func TestOnlyOneBodyOfAMemberIsParsed(t *testing.T) {
 	p.runTo(proposalSlot, time.Second)
 	parses := 0
 	p.hold = func(_ *member, action engine.Action) bool {
-		if _, isParse := action.(engine.ParseBody); isParse {
+		if _, isParse := action.(blockbody.ParseBody); isParse {
 			parses++
 		}
 		return false
@@ -463,7 +465,7 @@ func BenchmarkLiarsBlocks(b *testing.B) {
 			total += took
 			longest = max(longest, took)
 			for _, action := range actions {
-				if parse, ok := action.(engine.ParseBody); ok {
+				if parse, ok := action.(blockbody.ParseBody); ok {
 					timed(parse.Run())
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -31,7 +32,7 @@ func (b boast) play(t *testing.T) time.Duration {
 	g := newGloasNetwork(t, b.size, firstSlot, duty.PolicyChange{Policy: duty.Policy{Builder: true}})
 	d := duty.Duty{Kind: duty.KindProposal, Slot: s}
 	id := wire.InstanceOf(g.committee(), d)
-	voters := engine.Voters(g.keys.Cluster, id)
+	voters := agreement.Voters(g.keys.Cluster, id)
 	var liars, honest []cluster.OperatorID
 	for round := qbft.Round(1); int(round) <= b.size; round++ {
 		if member := g.committee().Members[voters.Leader(round)]; slices.Contains(b.turns, round) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/izar"
@@ -20,24 +21,14 @@ func Collectors(c *cluster.Committee, id wire.Instance) []cluster.OperatorID {
 	if !id.Kind.Agreed() || id.Kind.HasBody() {
 		return c.Members
 	}
-	return inTurn(c, id, c.F()+1)
-}
-
-// inTurn returns so many members, from the instance's first place on.
-func inTurn(c *cluster.Committee, id wire.Instance, count int) []cluster.OperatorID {
-	first := firstPlace(c, id)
-	chosen := make([]cluster.OperatorID, count)
-	for i := range chosen {
-		chosen[i] = c.Members[(first+i)%len(c.Members)]
-	}
-	return chosen
+	return instance.InTurn(c, id, c.F()+1)
 }
 
 // collector turns one task's partials into a signature for each of its validators.
 // With every member's partial, a signature needs no pairing check and costs a twentieth as much.
 // So the collector waits a moment for the last partials, and only then asks the driver for a Combine.
 type collector struct {
-	*instance
+	*instance.Instance
 	suspects func(cluster.OperatorID) bool // reports whether a member has lately sent a bad partial
 	concurs  func(cluster.OperatorID) bool // reports whether a member is likely to give its partial
 	spare    bool                          // we only stand in for a collector that seems faulty
@@ -57,9 +48,9 @@ type partialSet struct {
 	answeredAt  time.Time // when the signer first answered
 
 	// These are the collector's.
-	senders   placeSet  // only a member's first partial counts
-	root      duty.Root // the signing root that we go by
-	sameBasis placeSet  // the senders that claim to have signed what we check. Only their bad partials are lies
+	senders   instance.Places // only a member's first partial counts
+	root      duty.Root       // the signing root that we go by
+	sameBasis instance.Places // the senders that claim to have signed what we check. Only their bad partials are lies
 	partials  []tbls.Partial
 	waitUntil time.Time // how long to wait for the last partials, once a threshold has come
 	combining bool
@@ -83,16 +74,16 @@ func (set *partialSet) goBy(root duty.Root) {
 // add takes a member's partial, and reports whether that has completed the signature.
 func (c *collector) add(set *partialSet, from cluster.OperatorID, partial tbls.Point) (completed bool) {
 	x := set.validator.X(from)
-	if set.senders.has(x-1) || set.signature != nil {
+	if set.senders.Has(x-1) || set.signature != nil {
 		return false
 	}
-	set.senders = set.senders.with(x - 1)
+	set.senders = set.senders.With(x - 1)
 	if set.partials == nil {
-		set.partials = make([]tbls.Partial, 0, len(c.committee.Members))
+		set.partials = make([]tbls.Partial, 0, len(c.Committee.Members))
 	}
 	set.partials = append(set.partials, tbls.Partial{X: x, Point: partial})
-	if len(set.partials) == len(c.committee.Members) {
-		if signature, ok := tbls.Reconcile(set.partials, c.committee.Threshold()); ok {
+	if len(set.partials) == len(c.Committee.Members) {
+		if signature, ok := tbls.Reconcile(set.partials, c.Committee.Threshold()); ok {
 			c.complete(set, signature)
 			return true
 		}
@@ -103,7 +94,7 @@ func (c *collector) add(set *partialSet, from cluster.OperatorID, partial tbls.P
 
 // combine has a threshold of partials checked by a pairing, unless it pays to wait for more.
 func (c *collector) combine(set *partialSet) {
-	if set.signature != nil || set.combining || len(set.partials) < c.committee.Threshold() {
+	if set.signature != nil || set.combining || len(set.partials) < c.Committee.Threshold() {
 		return
 	}
 	isSuspect := func(partial tbls.Partial) bool { return c.suspects(set.validator.Operators[partial.X-1]) }
@@ -115,16 +106,16 @@ func (c *collector) combine(set *partialSet) {
 	}
 	if wait := c.worthWaiting(set, trusted); wait > 0 {
 		if set.waitUntil.IsZero() {
-			set.waitUntil = c.now.Wall.Add(wait)
+			set.waitUntil = c.Now.Wall.Add(wait)
 			c.waiting = append(c.waiting, set)
 		}
-		if !c.reached(set.waitUntil) {
-			c.wakeAt(set.waitUntil)
+		if !c.Reached(set.waitUntil) {
+			c.WakeAt(set.waitUntil)
 			return
 		}
-		halfTime := c.began.Add(c.pace.due.Sub(c.began) / 2)
-		if c.lacksOnlyOurs(set) && !c.reached(halfTime) {
-			c.wakeAt(halfTime) // a pairing would only add to our backlog
+		halfTime := c.Began.Add(c.Pace.Due.Sub(c.Began) / 2)
+		if c.lacksOnlyOurs(set) && !c.Reached(halfTime) {
+			c.WakeAt(halfTime) // a pairing would only add to our backlog
 			return
 		}
 	}
@@ -138,61 +129,61 @@ func (c *collector) combine(set *partialSet) {
 			job.Trusted = append(job.Trusted, partial)
 		}
 	}
-	job.Root = c.chain.SigningRoot(set.message)
+	job.Root = c.Chain.SigningRoot(set.message)
 	set.goBy(job.Root)
 	job.Alone = c.isAlone()
-	c.do(job)
+	c.Do(job)
 }
 
 // isAlone reports whether no other collector seems healthy.
 func (c *collector) isAlone() bool {
-	seemsHealthy := func(id cluster.OperatorID) bool { return c.heard.has(c.committee.Position(id)) && !c.suspects(id) }
-	return !slices.ContainsFunc(Collectors(c.committee, c.id), seemsHealthy) // we never hear ourselves
+	seemsHealthy := func(id cluster.OperatorID) bool { return c.Heard.Has(c.Committee.Position(id)) && !c.suspects(id) }
+	return !slices.ContainsFunc(Collectors(c.Committee, c.ID), seemsHealthy) // we never hear ourselves
 }
 
 // worthWaiting returns how long a set that has a threshold of partials should wait for more.
 func (c *collector) worthWaiting(set *partialSet, trusted int) time.Duration {
 	switch {
-	case set.senders.size() == len(c.committee.Members):
+	case set.senders.Size() == len(c.Committee.Members):
 		return 0
-	case trusted < c.committee.Threshold():
+	case trusted < c.Committee.Threshold():
 		// A suspect's partial needs a pairing check of its own, which will most likely fail.
-		return min(c.chain.Span(duty.SuspectWait), c.timeLeft()/2)
-	case slices.ContainsFunc(c.committee.Members, c.suspects):
+		return min(c.Chain.Span(duty.SuspectWait), c.TimeLeft()/2)
+	case slices.ContainsFunc(c.Committee.Members, c.suspects):
 		return 0
-	case c.id.Kind.HasBody():
+	case c.ID.Kind.HasBody():
 		return 0 // one pairing is nothing beside a later block
-	case c.id.Kind.Unhurried():
-		return c.timeLeft() / 2
+	case c.ID.Kind.Unhurried():
+		return c.TimeLeft() / 2
 	case c.expectsAll():
 		// The member that was heard last may be a round trip behind the others.
 		// It may also be a liar, so only a young duty waits longer than the grace.
-		grace := c.chain.Span(duty.Grace)
-		youthLeft := youngGraces*grace - c.now.Wall.Sub(c.began)
-		wanted := max(grace, min(2*c.lastHeard.Sub(c.began), youthLeft))
-		return min(wanted, c.turnsSlow(set).Sub(c.now.Wall), c.timeLeft()/8)
+		grace := c.Chain.Span(duty.Grace)
+		youthLeft := instance.YoungGraces*grace - c.Now.Wall.Sub(c.Began)
+		wanted := max(grace, min(2*c.LastHeard.Sub(c.Began), youthLeft))
+		return min(wanted, c.turnsSlow(set).Sub(c.Now.Wall), c.TimeLeft()/8)
 	}
 	return 0
 }
 
 // expectsAll reports whether every member is likely to give a partial.
 func (c *collector) expectsAll() bool {
-	everyoneVoted := !slices.ContainsFunc(c.committee.Members, func(id cluster.OperatorID) bool { return !c.concurs(id) })
-	return everyoneVoted && !c.spare || c.id.Kind == duty.KindSelection || c.id.Kind == duty.KindSyncSelection
+	everyoneVoted := !slices.ContainsFunc(c.Committee.Members, func(id cluster.OperatorID) bool { return !c.concurs(id) })
+	return everyoneVoted && !c.spare || c.ID.Kind == duty.KindSelection || c.ID.Kind == duty.KindSyncSelection
 }
 
 // backlog returns how long our own partial took, or has taken so far.
 // That time is mostly the queues for our processor, our disk and our loop.
 func (c *collector) backlog(set *partialSet) time.Duration {
 	if set.answeredAt.IsZero() {
-		return c.now.Wall.Sub(set.requestedAt)
+		return c.Now.Wall.Sub(set.requestedAt)
 	}
 	return set.answeredAt.Sub(set.requestedAt)
 }
 
 // lacksOnlyOurs reports whether a set has every other member's partial, and our own signer has yet to answer.
 func (c *collector) lacksOnlyOurs(set *partialSet) bool {
-	return set.answeredAt.IsZero() && set.senders.size() == len(c.committee.Members)-1
+	return set.answeredAt.IsZero() && set.senders.Size() == len(c.Committee.Members)-1
 }
 
 // turnsSlow returns when a duty counts as slow, for another reason than our backlog. It then waits no longer.
@@ -200,11 +191,11 @@ func (c *collector) lacksOnlyOurs(set *partialSet) bool {
 // A far committee's vote is slow once three hops are over, since a node must then have been late.
 func (c *collector) turnsSlow(set *partialSet) time.Time {
 	const slowFrom, farSlowFrom = 8, 3
-	grace := c.chain.Span(duty.Grace)
-	if c.id.Kind.WaitsForHead() && c.isFar() {
-		return c.born().Add(max(farSlowFrom*grace, 3*c.span()/2, slowFrom*c.backlog(set)))
+	grace := c.Chain.Span(duty.Grace)
+	if c.ID.Kind.WaitsForHead() && c.IsFar() {
+		return c.Born().Add(max(farSlowFrom*grace, 3*c.Span()/2, slowFrom*c.backlog(set)))
 	}
-	return c.began.Add(slowFrom * max(grace, c.backlog(set)))
+	return c.Began.Add(slowFrom * max(grace, c.backlog(set)))
 }
 
 // stopWaiting combines the partial sets that have waited long enough.
@@ -213,10 +204,10 @@ func (c *collector) stopWaiting() {
 		return set.signature != nil || set.combining || set.waitUntil.IsZero()
 	})
 	for _, set := range c.waiting {
-		if c.reached(set.waitUntil) {
+		if c.Reached(set.waitUntil) {
 			c.combine(set)
 		} else {
-			c.wakeAt(set.waitUntil)
+			c.WakeAt(set.waitUntil)
 		}
 	}
 }
@@ -246,7 +237,7 @@ func (c *collector) onCombined(set *partialSet, answer Combined) (completed bool
 func (c *collector) complete(set *partialSet, signature tbls.Signature) {
 	set.signature = &signature
 	set.partials = nil
-	c.mark(&set.combinedAt)
+	c.Mark(&set.combinedAt)
 }
 
 // lacking returns the members from which a set has no good partial.

@@ -12,19 +12,19 @@ import "github.com/splitkey/splitkey/internal/eth/duty"
 func (e *Engine) settleEnvelope(t *task) {
 	if t.before == nil {
 		// We keep hold of the proposal's task, which the slot drops before the envelope is due.
-		t.before = e.slot.taskByID[e.instanceOf(t.duties[0].As(duty.KindProposal))]
+		t.before = e.slot.taskByID[e.instanceOf(t.Duties[0].As(duty.KindProposal))]
 	}
 	if t.before == nil {
 		return
 	}
 	if outline, hasBid := t.before.value.(*duty.BidOutline); hasBid && outline.SelfBuilt() {
-		t.message = outline.Envelope()
+		t.Message = outline.Envelope()
 	}
 }
 
 // advanceEnvelope takes up what a proposal's task has just decided.
 func (e *Engine) advanceEnvelope(proposal *task) {
-	if t := e.slot.taskByID[e.instanceOf(proposal.duties[0].As(duty.KindEnvelope))]; t != nil {
+	if t := e.slot.taskByID[e.instanceOf(proposal.Duties[0].As(duty.KindEnvelope))]; t != nil {
 		e.advance(t)
 	}
 }
@@ -36,19 +36,12 @@ func (e *Engine) publishEnvelope(t *task) {
 	if !held || t.value != nil {
 		return
 	}
-	d := t.duties[0]
+	d := t.Duties[0]
 	set := t.partialSets[d.Validator]
-	nodeHasBlock := t.before.done(d.Validator) || e.head.Root == t.before.message.Root()
+	nodeHasBlock := t.before.done(d.Validator) || e.heads.Latest().Root == t.before.Message.Root()
 	if set == nil || !set.isComplete() || !nodeHasBlock {
 		return
 	}
 	t.value = block.Envelope()
-	e.do(Submit{set.signed(t.value)})
-}
-
-// owesEnvelope reports whether a proposal's task has decided a self-built block, whose payload our node still lacks.
-func (e *Engine) owesEnvelope(proposal *task) bool {
-	outline, hasBid := proposal.value.(*duty.BidOutline)
-	revealed, _ := e.payloadOf(proposal.message.Root())
-	return hasBid && outline.SelfBuilt() && !revealed
+	e.step.Do(Submit{set.signed(t.value)})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -35,7 +36,7 @@ func adviseFalsely(t *testing.T, s duty.Slot, behind []int, hop time.Duration) {
 	by[0].lag, by[1].lag, by[2].lag = hop, hop, hop-step
 	liar := by[lies].Self
 	n.kill(liar)
-	voters := engine.Voters(n.keys.Cluster, n.instance(s))
+	voters := agreement.Voters(n.keys.Cluster, n.instance(s))
 	tell := func(to cluster.OperatorID, m qbft.Message) {
 		n.post(to, engine.Received{From: liar, Frame: wire.Encode(n.now, &wire.Consensus{Instance: n.instance(s), Message: m})})
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -36,8 +37,8 @@ func (e *Engine) nodeHasAnswered(t *task) bool {
 
 // fetchFor returns the beacon node's answer for a task. It asks for the answer once the task has opened.
 func (e *Engine) fetchFor(t *task) *fetch {
-	f := e.fetchOf(e.fetchKeyOf(t), t.duties[0])
-	if _, sums := t.id.Kind.SumsUp(); sums && t.query.About == (duty.Root{}) {
+	f := e.fetchOf(e.fetchKeyOf(t), t.Duties[0])
+	if _, sums := t.ID.Kind.SumsUp(); sums && t.query.About == (duty.Root{}) {
 		return f // we have no vote to ask about, but can still judge what the others found
 	}
 	if e.opened(t) && !e.payloadMayStillCome(t) {
@@ -51,7 +52,7 @@ func (e *Engine) fetchFor(t *task) *fetch {
 // A member that has started late in a slot can then adopt before the next.
 func (e *Engine) fetchAhead() {
 	endsEpoch := e.Chain.EpochOf(e.slot.number+1) != e.Chain.EpochOf(e.slot.number)
-	wantsHead := endsEpoch && e.head.Root == duty.Root{} && len(e.Cluster.Validators()) > 0
+	wantsHead := endsEpoch && e.heads.Latest().Root == duty.Root{} && len(e.Cluster.Validators()) > 0
 	wanted := e.recovery.WantsSource() || wantsHead || e.slot.attestsNext && !e.slot.over
 	if !wanted || !e.slot.waitOver {
 		return
@@ -75,17 +76,17 @@ func (e *Engine) request(f *fetch) {
 	if e.slot.asking[f.view.Query] != nil || f.view.Own != nil && !e.targetMayBeOrphaned(f) {
 		return
 	}
-	if !e.reached(f.retryAt) {
-		e.wakeAt(f.retryAt)
+	if !e.step.Reached(f.retryAt) {
+		e.step.WakeAt(f.retryAt)
 		return
 	}
-	f.hadBlock = e.head.Slot >= f.view.Slot
+	f.hadBlock = e.heads.Latest().Slot >= f.view.Slot
 	if f.view.Kind.WaitsForHead() && !f.hadBlock && !e.may(toAskWithoutBlock) {
 		return
 	}
-	f.askedAt = e.now.Wall
+	f.askedAt = e.step.Now.Wall
 	e.slot.asking[f.view.Query] = f
-	e.do(Fetch{f.view.Query})
+	e.step.Do(Fetch{f.view.Query})
 }
 
 // targetMayBeOrphaned reports whether the slot's block has come since we asked, and may have replaced our target.
@@ -95,14 +96,14 @@ func (e *Engine) targetMayBeOrphaned(f *fetch) bool {
 	if !attests || data.Head != data.Target.Root || data.Slot == e.Chain.FirstSlot(data.Target.Epoch) {
 		return false
 	}
-	blockCameLater := !f.hadBlock && e.head.Slot >= data.Slot
-	return blockCameLater && e.head.Root != data.Head
+	blockCameLater := !f.hadBlock && e.heads.Latest().Slot >= data.Slot
+	return blockCameLater && e.heads.Latest().Root != data.Head
 }
 
 // onFetchedAgain takes a second answer only for its target. Our votes for the first answer's head are cast already.
 func (e *Engine) onFetchedAgain(f *fetch, answer Fetched) {
 	if answer.Err != nil || e.checkAnswer(f, answer.Value) != nil {
-		e.counters.BeaconErrors++
+		e.step.Counters.BeaconErrors++
 		f.hadBlock = false // so that we ask again
 		f.retryAt = e.afterFetchPause()
 	} else if answer.Value.(duty.Attestation).Target != f.view.Own.(duty.Attestation).Target {
@@ -112,7 +113,7 @@ func (e *Engine) onFetchedAgain(f *fetch, answer Fetched) {
 }
 
 func (e *Engine) checkAnswer(f *fetch, value duty.Value) error {
-	return checkValue(e.Chain, value, duty.View{Query: f.view.Query, Own: value}, f.duty)
+	return agreement.CheckValue(e.Chain, value, duty.View{Query: f.view.Query, Own: value}, f.duty)
 }
 
 func (e *Engine) onFetched(answer Fetched) {
@@ -139,7 +140,7 @@ func (e *Engine) onFetched(answer Fetched) {
 	case f.view.Kind == duty.KindPayloadAttestation:
 		e.onPayloadAnswer(f, answer.Value)
 	case f.err != nil:
-		e.counters.BeaconErrors++
+		e.step.Counters.BeaconErrors++
 		f.retryAt = e.afterFetchPause()
 	default:
 		e.takeAnswer(f, answer.Value)
@@ -154,32 +155,9 @@ func (e *Engine) takeAnswer(f *fetch, value duty.Value) {
 	if !attests {
 		return
 	}
-	if data.Slot == e.Chain.FirstSlot(data.Target.Epoch) {
-		parent := e.heads.before(data.Slot)
-		f.view.Parent = parent.Root
-		f.view.BeforeParent = e.heads.before(parent.Slot).Root
-		stale := data.Head == f.view.Parent // as from a node that keeps its answer to another client
-		f.view.LacksFirstBlock = (!f.hadBlock || stale) && data.Head == data.Target.Root
-	} else if e.head.Root == (duty.Root{}) {
-		// A new stream of events names no root until its first block. That block may be the next epoch's first,
-		// and we must then know the head before it.
-		e.heads.add(Head{Slot: min(e.head.Slot, data.Slot), Root: data.Head})
-	}
+	e.heads.HearData(&f.view, data, f.hadBlock)
 	e.readUnheardPayloads(f.view, data)
-	e.lastData = data
 	e.recovery.HearSource(data)
-}
-
-// carryOver returns the attestation data that our node would give as a slot begins, or nil if we cannot tell.
-// Within an epoch, a node whose head has not changed since the slot before gives the same source and target again.
-func (e *Engine) carryOver(s duty.Slot) duty.Value {
-	data := e.lastData
-	headKnown := e.head.Root != duty.Root{}
-	if data.Slot+1 != s || data.Target.Epoch != e.Chain.EpochOf(s) || !headKnown || data.Head != e.head.Root {
-		return nil
-	}
-	data.Slot = s
-	return e.withPayloadStatus(data)
 }
 
 // standingView returns the view by which we judge values until the node has answered a query.

@@ -18,10 +18,10 @@ const listeningShare = 4
 
 // unscheduledPreferences returns what a release with no gas schedule signs for a task, if that may differ from what we would.
 func (e *Engine) unscheduledPreferences(t *task) (_ duty.Message, differs bool) {
-	if t.id.Kind != duty.KindProposerPreferences || len(t.duties) == 0 || e.Chain.RulesAt(t.id.Slot).HashBased {
+	if t.ID.Kind != duty.KindProposerPreferences || len(t.Duties) == 0 || e.Chain.RulesAt(t.ID.Slot).HashBased {
 		return nil, false
 	}
-	d := t.duties[0]
+	d := t.Duties[0]
 	config := e.proposerConfigOf(d)
 	if config.GasLimit != 0 {
 		return nil, false
@@ -37,14 +37,14 @@ func (e *Engine) onlyMessage(t *task) duty.Message {
 			partials, ok := f.frame.(*wire.Partials)
 			return ok && partials.Message == unscheduled
 		}
-		if slices.ContainsFunc(e.inbox.held[t.id], signsIt) {
+		if slices.ContainsFunc(e.inbox.held[t.ID], signsIt) {
 			return unscheduled
 		}
-		if !e.awaited(t.pace.opens.Add(t.pace.due.Sub(t.pace.opens) / listeningShare)) {
+		if !e.step.Awaited(t.Pace.Opens.Add(t.Pace.Due.Sub(t.Pace.Opens) / listeningShare)) {
 			return nil
 		}
 	}
-	d := t.duties[0]
+	d := t.Duties[0]
 	return d.OnlyMessage(e.Chain, e.proposerConfigOf(d))
 }
 
@@ -56,10 +56,10 @@ func (e *Engine) followGasTarget(t *task, theirs duty.Message) (honest bool) {
 		return false
 	}
 	if theirs != unscheduled {
-		d := t.duties[0]
+		d := t.Duties[0]
 		return theirs == d.OnlyMessage(e.Chain, e.proposerConfigOf(d))
 	}
-	t.message = unscheduled
+	t.Message = unscheduled
 	t.early, t.unplanned, t.collector.waiting = nil, nil, nil
 	clear(t.partialSets)
 	e.requestPartials(t)

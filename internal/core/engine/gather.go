@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -13,9 +14,6 @@ import (
 const (
 	// mostGathered is the most tasks for which that pays. A busier operator's queues make batches by themselves.
 	mostGathered = 64
-	// youngGraces is for how many graces after its beginning a task is young. Only a young task waits for others.
-	// A far committee's task gathers for less of that time, or not at all: its hops take long enough.
-	youngGraces = 4
 )
 
 // gathering holds actions that wait for more of their kind.
@@ -26,13 +24,13 @@ type gathering struct {
 
 // gather has a task's action done together with those of the slot's other votes.
 func (e *Engine) gather(g *gathering, t *task, action Action) {
-	if !t.id.Kind.WaitsForHead() || len(e.slot.tasks) > mostGathered {
-		e.do(action)
+	if !t.ID.Kind.WaitsForHead() || len(e.slot.tasks) > mostGathered {
+		e.step.Do(action)
 		return
 	}
 	grace := e.Chain.Span(duty.Grace)
-	wait := min(grace, t.timeLeft()/8, youngGraces*grace-3*t.span()-e.now.Wall.Sub(t.began))
-	until := e.now.Wall.Add(wait)
+	wait := min(grace, t.TimeLeft()/8, instance.YoungGraces*grace-3*t.Span()-e.step.Now.Wall.Sub(t.Began))
+	until := e.step.Now.Wall.Add(wait)
 	if len(g.actions) == 0 || until.Before(g.until) {
 		g.until = until
 	}
@@ -52,23 +50,23 @@ func (e *Engine) release(g *gathering, awaited func(*task) bool) {
 	if len(g.actions) == 0 {
 		return
 	}
-	if !e.reached(g.until) && slices.ContainsFunc(e.slot.tasks, awaited) {
-		e.wakeAt(g.until)
+	if !e.step.Reached(g.until) && slices.ContainsFunc(e.slot.tasks, awaited) {
+		e.step.WakeAt(g.until)
 		return
 	}
-	e.actions = append(e.actions, g.actions...)
+	e.step.Actions = append(e.step.Actions, g.actions...)
 	g.actions = nil
 }
 
 // willSign reports whether a task is a vote that has yet to be decided.
 func (t *task) willSign() bool {
-	return t.id.Kind.WaitsForHead() && len(t.duties) > 0 && t.message == nil
+	return t.ID.Kind.WaitsForHead() && len(t.Duties) > 0 && t.Message == nil
 }
 
 // willSubmit reports whether a task is a vote of which we have yet to collect a signature.
 func (t *task) willSubmit() bool {
-	if !t.id.Kind.WaitsForHead() || t.collector == nil {
+	if !t.ID.Kind.WaitsForHead() || t.collector == nil {
 		return false
 	}
-	return slices.ContainsFunc(t.duties, func(d duty.Duty) bool { return !t.done(d.Validator) })
+	return slices.ContainsFunc(t.Duties, func(d duty.Duty) bool { return !t.done(d.Validator) })
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/blockbody"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
@@ -16,7 +17,7 @@ const (
 // taskFrame is a peer's frame for one task: a message of consensus, partials, an offer, or a frame about a block body.
 type taskFrame struct {
 	from  *peer
-	frame wire.Frame
+	frame wire.TaskFrame
 	size  int
 	sent  time.Time // by the peer's clock
 }
@@ -51,7 +52,7 @@ func (in *inbox) hold(id wire.Instance, f taskFrame) (held bool) {
 	allowance := wire.SmallFrame + heldPerDuty*shared/in.slotsPerEpoch
 	allowance += heldPerDuty * min(in.syncDuties, shared)
 	if slices.Contains(in.blockSenders, f.from.id) {
-		allowance += largeBody + wire.SmallFrame // a larger block body waits for our receipts
+		allowance += blockbody.Large + wire.SmallFrame // a larger block body waits for our receipts
 	}
 	if account.heldBytes+f.cost() > allowance {
 		return false

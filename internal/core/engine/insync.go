@@ -13,15 +13,15 @@ type (
 	OutOfSync struct{}
 )
 
-func (CheckSync) isAction()  {}
-func (SyncChecked) isEvent() {}
-func (OutOfSync) isEvent()   {}
+func (CheckSync) IsAction()  {}
+func (SyncChecked) IsEvent() {}
+func (OutOfSync) IsEvent()   {}
 
 // syncLasts is how long a node's word holds. It is short, since a node does not announce that it has begun to sync.
 func (e *Engine) syncLasts() time.Duration { return e.Chain.SlotLength / 8 }
 
 // noteInSync takes a node's word that it is in sync.
-func (e *Engine) noteInSync() { e.inSyncUntil = e.now.Mono + e.syncLasts() }
+func (e *Engine) noteInSync() { e.inSyncUntil = e.step.Now.Mono + e.syncLasts() }
 
 func (e *Engine) onSyncChecked(answer SyncChecked) {
 	if e.slot == nil || !answer.InSync {
@@ -37,16 +37,16 @@ func (e *Engine) onSyncChecked(answer SyncChecked) {
 
 // askWhetherInSync puts a question to the beacon nodes, unless they were asked a moment ago.
 func (e *Engine) askWhetherInSync(question Action) {
-	if e.reached(e.slot.askSyncAt) {
+	if e.step.Reached(e.slot.askSyncAt) {
 		e.slot.askSyncAt = e.afterFetchPause()
-		e.do(question)
+		e.step.Do(question)
 	}
-	e.wakeAt(e.slot.askSyncAt)
+	e.step.WakeAt(e.slot.askSyncAt)
 }
 
 // renewSync asks for a new word once the last is half spent. The request then overlaps the consensus on a block.
 func (e *Engine) renewSync() {
-	if e.inSyncUntil-e.now.Mono < e.syncLasts()/2 {
-		e.do(CheckSync{})
+	if e.inSyncUntil-e.step.Now.Mono < e.syncLasts()/2 {
+		e.step.Do(CheckSync{})
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -94,7 +95,7 @@ func (p *proposal) proposeAgain() {
 
 // claimPrepared returns the first leader's report to the second, by which an outline was prepared in the first round.
 func (p *proposal) claimPrepared(outline []byte) *wire.Consensus {
-	voters, digest := engine.Voters(p.keys.Cluster, p.id), qbft.DigestOf(outline)
+	voters, digest := agreement.Voters(p.keys.Cluster, p.id), qbft.DigestOf(outline)
 	report := voters.Sign(p.members[p.leaders[0]].Identity, qbft.RoundChangeReport{
 		Signer: voters.Leader(1), Round: 2, Prepared: 1, Digest: digest, Voted: []qbft.Digest{digest},
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -47,7 +48,7 @@ type tossKey struct {
 // toss is the way of one validator's signature on one signing root.
 type toss struct {
 	leaves  []*leafState
-	senders placeSet // the other seats whose shares have come
+	senders instance.Places // the other seats whose shares have come
 
 	offered    []uint32 // the leaves of which we have sent shares, the newest first
 	err        error    // why there are none
@@ -88,12 +89,12 @@ func (t *toss) leaf(number uint32) *leafState {
 }
 
 func (s *leafScheme) prepare(e *Engine, t *task) {
-	if t.id.Kind == duty.KindProposal && !s.greeted && e.may(toBeginUnanswered) {
+	if t.ID.Kind == duty.KindProposal && !s.greeted && e.may(toBeginUnanswered) {
 		// The proposal's timer passes over a leader that has been silent. Under BLS, the RANDAO reveal is the sign of life.
 		s.greeted = true
-		e.broadcast(t.committee.Members, &wire.Coins{Instance: t.id})
+		e.step.Broadcast(t.Committee.Members, &wire.Coins{Instance: t.ID})
 	}
-	message := t.message
+	message := t.Message
 	if message == nil && s.messages < mostEarlyTosses {
 		message = t.votedFor()
 	}
@@ -106,14 +107,14 @@ func (s *leafScheme) prepare(e *Engine, t *task) {
 		s.messages++
 	}
 	s.offer(e, t)
-	e.inbox.release(t.id, func(f taskFrame) bool {
+	e.inbox.release(t.ID, func(f taskFrame) bool {
 		_, isCoins := f.frame.(*wire.Coins)
 		return isCoins && e.deliver(t, f)
 	})
-	for _, d := range t.duties {
+	for _, d := range t.Duties {
 		s.choose(e, t, d)
 	}
-	if isNew && t.id.Kind == duty.KindProposal && t.message == nil {
+	if isNew && t.ID.Kind == duty.KindProposal && t.Message == nil {
 		e.advanceEnvelope(t)
 	}
 }
@@ -141,7 +142,7 @@ func (p *prepared) note(d duty.Duty, root duty.Root) {
 
 // votedFor returns the message that an undecided task has last voted for, or nil.
 func (t *task) votedFor() duty.Message {
-	if t.id.Kind == duty.KindEnvelope && t.before != nil {
+	if t.ID.Kind == duty.KindEnvelope && t.before != nil {
 		if outline, hasBid := t.before.votedValue().(*duty.BidOutline); hasBid && outline.SelfBuilt() {
 			return outline.Envelope()
 		}
@@ -155,32 +156,31 @@ func (t *task) votedValue() duty.Value {
 	if t.agreement == nil {
 		return nil
 	}
-	value, _ := t.agreement.parse(t.agreement.consensus.LastVote())
-	return value
+	return t.agreement.LastVote()
 }
 
 // waitsForLane reports whether an earlier task of the slot has yet to take its leaf of the same lane, as when a proposer
 // has several builders. Both would choose the same leaf. All members make a slot's tasks in the same order.
 func (e *Engine) waitsForLane(t *task) bool {
-	if !t.id.Kind.Unhurried() {
+	if !t.ID.Kind.Unhurried() {
 		return false
 	}
-	validator := t.duties[0].Validator
+	validator := t.Duties[0].Validator
 	isAhead := func(other *task) bool {
-		if other.id.Kind != t.id.Kind || len(other.duties) == 0 || other.duties[0].Validator != validator {
+		if other.ID.Kind != t.ID.Kind || len(other.Duties) == 0 || other.Duties[0].Validator != validator {
 			return false
 		}
 		set := other.partialSets[validator]
 		return set == nil || set.answeredAt.IsZero() && set.err == nil
 	}
 	ahead := slices.ContainsFunc(e.slot.tasks[:max(0, slices.Index(e.slot.tasks, t))], isAhead)
-	return ahead && !e.awaited(t.pace.due.Add(-t.pace.due.Sub(t.pace.opens)/4))
+	return ahead && !e.step.Awaited(t.Pace.Due.Add(-t.Pace.Due.Sub(t.Pace.Opens)/4))
 }
 
 // offer sends our coin shares for the present message, for each validator that has sent none yet.
 func (s *leafScheme) offer(e *Engine, t *task) {
 	var shares []wire.CoinShare
-	for _, d := range t.duties {
+	for _, d := range t.Duties {
 		v, toss := e.validatorOf(d), s.tossOf(d.Validator, s.root)
 		if toss.offered != nil {
 			continue
@@ -193,7 +193,7 @@ func (s *leafScheme) offer(e *Engine, t *task) {
 		}
 	}
 	for chunk := range slices.Chunk(shares, wire.MaxItems) {
-		e.broadcast(t.committee.Members, &wire.Coins{Instance: t.id, Root: s.root, Shares: chunk})
+		e.step.Broadcast(t.Committee.Members, &wire.Coins{Instance: t.ID, Root: s.root, Shares: chunk})
 	}
 }
 
@@ -215,7 +215,7 @@ func (s *leafScheme) admits(from cluster.OperatorID, root duty.Root) bool {
 
 // dutyOf returns a validator's duty in a task. The generation is nil if it has none, or we lack its leanXMSS key.
 func (e *Engine) dutyOf(t *task, validator duty.ValidatorIndex) (duty.Duty, *cluster.Validator) {
-	for _, d := range t.duties {
+	for _, d := range t.Duties {
 		if d.Validator == validator && e.validatorOf(d).Izar != nil {
 			return d, e.validatorOf(d)
 		}
@@ -237,7 +237,7 @@ func (s *leafScheme) hearCoins(e *Engine, t *task, from cluster.OperatorID, fram
 		if toss.count(func(leaf *leafState) bool { return leaf.coins[seat] != nil }) >= slashing.MostLeaves {
 			continue
 		}
-		toss.senders = toss.senders.with(int(seat))
+		toss.senders = toss.senders.With(int(seat))
 		if leaf := toss.leaf(share.Leaf); leaf.coins[seat] == nil {
 			leaf.coins[seat] = share.Share[:]
 			e.ownCoinShare(v, frame.Root, leaf)
@@ -266,14 +266,14 @@ func (s *leafScheme) choose(e *Engine, t *task, d duty.Duty) {
 	for _, number := range toss.offered {
 		leaf := toss.leaf(number)
 		if !leaf.hasCoin {
-			unheard := txmss.Members - 1 - toss.senders.size()
+			unheard := txmss.Members - 1 - toss.senders.Size()
 			newerMayFollow = newerMayFollow || unheard > 0 && leaf.coins.Count()+unheard >= txmss.Threshold
 			continue
 		}
 		if toss.chooseFrom.IsZero() {
-			toss.chooseFrom = e.now.Wall.Add(min(leafGraces*e.Chain.Span(duty.Grace), t.timeLeft()/4))
+			toss.chooseFrom = e.step.Now.Wall.Add(min(leafGraces*e.Chain.Span(duty.Grace), t.TimeLeft()/4))
 		}
-		if !newerMayFollow || e.awaited(toss.chooseFrom) {
+		if !newerMayFollow || e.step.Awaited(toss.chooseFrom) {
 			toss.chosen = leaf
 			e.grind(d, s.root, leaf)
 		}
@@ -282,7 +282,7 @@ func (s *leafScheme) choose(e *Engine, t *task, d duty.Duty) {
 }
 
 func (s *leafScheme) request(t *task, set *partialSet, d duty.Duty) (_ slashing.SignRequest, ready bool) {
-	if s.message != t.message {
+	if s.message != t.Message {
 		return slashing.SignRequest{}, false
 	}
 	toss := s.tossOf(d.Validator, s.root)
@@ -290,7 +290,7 @@ func (s *leafScheme) request(t *task, set *partialSet, d duty.Duty) (_ slashing.
 	if toss.chosen == nil || toss.chosen.opening == nil {
 		return slashing.SignRequest{}, false
 	}
-	return slashing.SignRequest{Duty: d, Message: t.message, Opening: toss.chosen.opening}, true
+	return slashing.SignRequest{Duty: d, Message: t.Message, Opening: toss.chosen.opening}, true
 }
 
 // Grind is the work of finding a leaf's randomizer, and of reading its part of the table. It runs beside the loop.
@@ -311,8 +311,8 @@ type Ground struct {
 	err     error
 }
 
-func (Grind) isAction() {}
-func (Ground) isEvent() {}
+func (Grind) IsAction() {}
+func (Ground) IsEvent() {}
 
 // Run does the work. It may be called anywhere.
 func (g Grind) Run() Ground {
@@ -323,7 +323,7 @@ func (g Grind) Run() Ground {
 func (e *Engine) grind(d duty.Duty, root duty.Root, leaf *leafState) {
 	if !leaf.grinding {
 		leaf.grinding = true
-		e.do(Grind{d, e.LeafKeys, e.validatorOf(d), root, leaf.number, leaf.coins})
+		e.step.Do(Grind{d, e.LeafKeys, e.validatorOf(d), root, leaf.number, leaf.coins})
 	}
 }
 

@@ -23,13 +23,13 @@ func (s *leafScheme) release(e *Engine, t *task, results []*slashing.SignResult)
 		}
 	}
 	for chunk := range slices.Chunk(partials, wire.MaxLeafPartials) {
-		e.broadcast(t.recipients(), &wire.LeafPartials{Instance: t.id, Message: t.message, Partials: chunk})
+		e.step.Broadcast(t.recipients(), &wire.LeafPartials{Instance: t.ID, Message: t.Message, Partials: chunk})
 	}
 	for i := range partials {
 		s.take(e, t, e.Self, &partials[i])
 	}
-	if t.id.Kind.Unhurried() {
-		e.wakeAt(e.now.Wall) // another task may wait for this lane
+	if t.ID.Kind.Unhurried() {
+		e.step.WakeAt(e.step.Now.Wall) // another task may wait for this lane
 	}
 }
 
@@ -41,21 +41,21 @@ func (e *Engine) deliverLeafFrame(t *task, f taskFrame) (taken bool) {
 	}
 	switch frame := f.frame.(type) {
 	case *wire.Coins:
-		if len(t.duties) == 0 {
+		if len(t.Duties) == 0 {
 			return false // our node has withdrawn the list of duties for a moment, and no share is sent twice
 		}
 		s.hearCoins(e, t, f.from.id, frame)
 	case *wire.LeafPartials:
-		if t.message == nil || s.message != t.message || len(t.partialSets) == 0 {
+		if t.Message == nil || s.message != t.Message || len(t.partialSets) == 0 {
 			return false
 		}
-		if frame.Message != t.message {
-			e.counters.BadPartials += uint64(len(frame.Partials))
+		if frame.Message != t.Message {
+			e.step.Counters.BadPartials += uint64(len(frame.Partials))
 			return true
 		}
 		for i := range frame.Partials {
 			if partial := &frame.Partials[i]; partial.Root == s.root {
-				t.mark(&t.memberTrace(f.from.id).Partial)
+				t.Mark(&t.MemberTrace(f.from.id).Partial)
 				s.take(e, t, f.from.id, partial)
 			}
 		}
@@ -66,10 +66,10 @@ func (e *Engine) deliverLeafFrame(t *task, f taskFrame) (taken bool) {
 // take keeps a member's first partial for a validator, if we collect.
 func (s *leafScheme) take(e *Engine, t *task, from cluster.OperatorID, partial *wire.LeafPartial) {
 	set := t.partialSets[partial.Validator]
-	if t.collector == nil || set == nil || set.validator.Izar == nil || set.senders.has(set.validator.X(from)-1) {
+	if t.collector == nil || set == nil || set.validator.Izar == nil || set.senders.Has(set.validator.X(from)-1) {
 		return
 	}
-	set.senders = set.senders.with(set.validator.X(from) - 1)
+	set.senders = set.senders.With(set.validator.X(from) - 1)
 	leaf := s.tossOf(partial.Validator, s.root).leaf(partial.Leaf)
 	leaf.partials[set.validator.Izar.SeatOf(from)] = partial
 	s.collect(e, t, set.duty, leaf, s.root)
@@ -105,18 +105,18 @@ func (s *leafScheme) collect(e *Engine, t *task, d duty.Duty, leaf *leafState, r
 	}
 	for _, seat := range liars {
 		e.blame(set.validator.Izar.Seats[seat], d)
-		t.catch(set.validator.Izar.Seats[seat], set.validator)
+		t.Catch(set.validator.Izar.Seats[seat], set.validator)
 	}
 	set.leafSignature = (*izar.Signature)(signature.Bytes())
 	e.prepared.note(d, root)
-	t.mark(&set.combinedAt)
+	t.Mark(&set.combinedAt)
 	e.useSignature(t, set)
 }
 
 // lacking returns the members from which a set has no partial.
 func (*leafScheme) lacking(set *partialSet) (members []cluster.OperatorID) {
 	for place, id := range set.validator.Operators {
-		if !set.senders.has(place) {
+		if !set.senders.Has(place) {
 			members = append(members, id)
 		}
 	}

@@ -60,7 +60,7 @@ func (e *Engine) askForLeafWords(p *peer, s duty.Slot) {
 		return e.signsAtLeaves(v, s) && e.Guard.WantsLeafWord(v, v.Izar.SeatOf(p.id), s)
 	}
 	if slices.ContainsFunc(p.shared, wants) {
-		e.send(p.id, &wire.LeafRequest{Slot: s})
+		e.step.Send(p.id, &wire.LeafRequest{Slot: s})
 	}
 }
 
@@ -76,7 +76,7 @@ func (e *Engine) giveLeafWords(p *peer) {
 		}
 		word := e.Guard.GiveLeafWord(v, s)
 		for part := range slices.Chunk(word.Unused, wire.MaxUnusedLeaves) {
-			e.send(p.id, &wire.LeafWord{Subject: wire.SubjectOf(v), LeafWord: slashing.LeafWord{Slot: word.Slot, Unused: part}})
+			e.step.Send(p.id, &wire.LeafWord{Subject: wire.SubjectOf(v), LeafWord: slashing.LeafWord{Slot: word.Slot, Unused: part}})
 		}
 	}
 }
@@ -88,7 +88,7 @@ func (e *Engine) onLeafWord(from *peer, word *wire.LeafWord) {
 		}
 		if e.Guard.HearLeafWord(v, v.Izar.SeatOf(e.Self), v.Izar.SeatOf(from.id), word.LeafWord) {
 			e.slot.lanesCounted = false
-			e.wakeAt(e.now.Wall) // a task may be waiting for a leaf
+			e.step.WakeAt(e.step.Now.Wall) // a task may be waiting for a leaf
 		}
 	}
 }

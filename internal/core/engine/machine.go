@@ -1,10 +1,11 @@
 package engine
 
 import (
-	"log/slog"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/heads"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -22,7 +23,7 @@ type Machine interface {
 type Instant = recovery.Instant
 
 // Event is something that happened.
-type Event interface{ isEvent() }
+type Event interface{ IsEvent() }
 
 type (
 	// Tick says only that time has passed.
@@ -33,10 +34,7 @@ type (
 		Frame []byte
 	}
 	// Head names the beacon node's head block.
-	Head struct {
-		Slot duty.Slot
-		Root duty.Root // zero if the node did not say
-	}
+	Head heads.Head
 	// PayloadStatus says whether the beacon node has the payload of its head block.
 	PayloadStatus struct {
 		Block   duty.Root
@@ -76,6 +74,8 @@ type (
 		Value duty.Value
 		Err   error
 	}
+	// Refused says that our node has not imported a block or an envelope that we submitted.
+	Refused struct{ Duty duty.Duty }
 	// Signed answers one or more Signs, in their order.
 	Signed struct{ Results []slashing.SignResult }
 	// Reseat replaces the Config's Cluster: seats have come, gone, or been given a signing limit.
@@ -93,34 +93,37 @@ type (
 	Proved struct{ recovery.Proof }
 )
 
-func (Proved) isEvent()            {}
-func (Viewed) isEvent()            {}
-func (Tick) isEvent()              {}
-func (Received) isEvent()          {}
-func (Head) isEvent()              {}
-func (PayloadStatus) isEvent()     {}
-func (ClocksRead) isEvent()        {}
-func (PlansSaved) isEvent()        {}
-func (ExpectHandovers) isEvent()   {}
-func (SetSigningLimit) isEvent()   {}
-func (CheckSigningLimit) isEvent() {}
-func (Duties) isEvent()            {}
-func (Fetched) isEvent()           {}
-func (Signed) isEvent()            {}
-func (Combined) isEvent()          {}
-func (Reseat) isEvent()            {}
-func (Reconfigure) isEvent()       {}
-func (Vouch) isEvent()             {}
+func (Refused) IsEvent()           {}
+func (Proved) IsEvent()            {}
+func (Viewed) IsEvent()            {}
+func (Tick) IsEvent()              {}
+func (Received) IsEvent()          {}
+func (Head) IsEvent()              {}
+func (PayloadStatus) IsEvent()     {}
+func (ClocksRead) IsEvent()        {}
+func (PlansSaved) IsEvent()        {}
+func (ExpectHandovers) IsEvent()   {}
+func (SetSigningLimit) IsEvent()   {}
+func (CheckSigningLimit) IsEvent() {}
+func (Duties) IsEvent()            {}
+func (Fetched) IsEvent()           {}
+func (Signed) IsEvent()            {}
+func (Combined) IsEvent()          {}
+func (Reseat) IsEvent()            {}
+func (Reconfigure) IsEvent()       {}
+func (Vouch) IsEvent()             {}
 
 // Action is something for the driver to do, without making the machine wait.
-type Action interface{ isAction() }
+type Action = instance.Action
+
+// These are the actions that any of the engine's machines may ask for. Each machine's package has those of its own.
+type (
+	Send   = instance.Send
+	Caught = instance.Caught
+	Notice = instance.Notice
+)
 
 type (
-	// Send is a frame for a peer. It may be lost.
-	Send struct {
-		To    cluster.OperatorID
-		Frame []byte
-	}
 	// Fetch asks the beacon node for a value.
 	Fetch struct{ Query duty.Query }
 	// ReadClocks asks every beacon node what time it is, and whether it is in sync.
@@ -139,28 +142,14 @@ type (
 	Subscribe struct{ Duty duty.Duty }
 	// Settled has the traces of duties that are over, in the order of their slots. The driver may keep the slice.
 	Settled struct{ Traces []DutyTrace }
-	// Caught says that a peer has provably lied, in one of a pool's duties or in a step towards one.
-	Caught struct {
-		Peer cluster.OperatorID
-		Pool [32]byte
-		Slot duty.Slot
-	}
-	// Notice is something that a person should know.
-	Notice struct {
-		Level slog.Level
-		Text  string
-	}
 )
 
-func (Send) isAction()        {}
-func (Fetch) isAction()       {}
-func (ReadClocks) isAction()  {}
-func (SavePlans) isAction()   {}
-func (LimitAnswer) isAction() {}
-func (Sign) isAction()        {}
-func (Combine) isAction()     {}
-func (Submit) isAction()      {}
-func (Subscribe) isAction()   {}
-func (Settled) isAction()     {}
-func (Caught) isAction()      {}
-func (Notice) isAction()      {}
+func (Fetch) IsAction()       {}
+func (ReadClocks) IsAction()  {}
+func (SavePlans) IsAction()   {}
+func (LimitAnswer) IsAction() {}
+func (Sign) IsAction()        {}
+func (Combine) IsAction()     {}
+func (Submit) IsAction()      {}
+func (Subscribe) IsAction()   {}
+func (Settled) IsAction()     {}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -150,7 +151,7 @@ func (n *network) collectors(s duty.Slot) []cluster.OperatorID {
 }
 
 func (n *network) leader(s duty.Slot, r qbft.Round) cluster.OperatorID {
-	voters := engine.Voters(n.keys.Cluster, n.instance(s))
+	voters := agreement.Voters(n.keys.Cluster, n.instance(s))
 	return n.committee().Members[voters.Leader(r)]
 }
 

@@ -6,15 +6,13 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // This file has our partials signed and released, and takes everybody's partials to the task's collector.
-
-// suspectSlots is how long a bad partial is held against its sender.
-const suspectSlots = 64
 
 // done reports whether we have done our part for a validator.
 func (t *task) done(v duty.ValidatorIndex) bool {
@@ -26,9 +24,9 @@ func (t *task) done(v duty.ValidatorIndex) bool {
 // That makes f+1 other members, so a healthy member sees every partial that we release.
 // Two conflicting partials therefore never go unseen.
 func (t *task) recipients() []cluster.OperatorID {
-	to := Collectors(t.committee, t.id)
-	if (t.collector != nil || t.spareCalled) && len(to) < len(t.committee.Members) {
-		return inTurn(t.committee, t.id, len(to)+1)
+	to := Collectors(t.Committee, t.ID)
+	if (t.collector != nil || t.spareCalled) && len(to) < len(t.Committee.Members) {
+		return instance.InTurn(t.Committee, t.ID, len(to)+1)
 	}
 	return to
 }
@@ -41,10 +39,10 @@ func (e *Engine) requestPartials(t *task) {
 	requests := t.early
 	t.early = nil
 	requests = append(requests, e.takeNewlyPlanned(t)...)
-	for _, d := range t.duties {
+	for _, d := range t.Duties {
 		set := t.partialSets[d.Validator]
 		if set == nil {
-			set = &partialSet{duty: d, validator: e.validatorOf(d), message: t.message}
+			set = &partialSet{duty: d, validator: e.validatorOf(d), message: t.Message}
 			t.partialSets[d.Validator] = set
 			e.reuseRegistration(t, set)
 		}
@@ -52,7 +50,7 @@ func (e *Engine) requestPartials(t *task) {
 			continue
 		}
 		if request, ready := t.scheme.request(t, set, d); ready {
-			set.requestedAt = e.now.Wall
+			set.requestedAt = e.step.Now.Wall
 			requests = append(requests, request)
 		}
 	}
@@ -108,7 +106,7 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 			continue
 		}
 		if set.answeredAt.IsZero() {
-			set.answeredAt = e.now.Wall
+			set.answeredAt = e.step.Now.Wall
 		}
 		if errors.Is(r.Err, slashing.ErrEarly) || r.Err == nil && !e.may(toSign) {
 			t.early = append(t.early, r.SignRequest)
@@ -116,9 +114,9 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 			continue
 		}
 		if r.Err != nil {
-			e.counters.Refused++
+			e.step.Counters.Refused++
 			if t.collector != nil && len(t.collector.waiting) > 0 {
-				e.wakeAt(e.now.Wall) // the collector may wait for this partial
+				e.step.WakeAt(e.step.Now.Wall) // the collector may wait for this partial
 			}
 			set.err = r.Err
 			lacksPlan := errors.Is(r.Err, slashing.ErrAwaitingPlan) || errors.Is(r.Err, slashing.ErrOffPlan)
@@ -128,7 +126,7 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 			}
 			continue
 		}
-		if t.timeLeft() < e.Chain.Span(duty.ReleaseMargin) {
+		if t.TimeLeft() < e.Chain.Span(duty.ReleaseMargin) {
 			continue
 		}
 		if released[t] == nil {
@@ -136,8 +134,8 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 		}
 		released[t] = append(released[t], r)
 		set.released = true
-		t.mark(&set.releasedAt)
-		e.counters.Partials++
+		t.Mark(&set.releasedAt)
+		e.step.Counters.Partials++
 	}
 	for _, t := range tasks {
 		t.scheme.release(e, t, released[t])
@@ -149,22 +147,22 @@ func (e *Engine) noteStore(err error) {
 	switch {
 	case errors.Is(err, slashing.ErrStore) && !e.storeFailing:
 		e.storeFailing = true
-		e.notice(slog.LevelError, "signing has stopped: %v. Free space or repair the disk; "+
+		e.step.Notice(slog.LevelError, "signing has stopped: %v. Free space or repair the disk; "+
 			"signing resumes once the whole store has been written afresh", err)
 	case err == nil && e.storeFailing:
 		e.storeFailing = false
-		e.notice(slog.LevelInfo, "the slashing store is sound again")
+		e.step.Notice(slog.LevelInfo, "the slashing store is sound again")
 	}
 }
 
 func (e *Engine) onPartials(t *task, from *peer, frame *wire.Partials) {
-	if frame.Message != t.message && !e.followGasTarget(t, frame.Message) {
-		e.counters.BadPartials += uint64(len(frame.Signatures))
+	if frame.Message != t.Message && !e.followGasTarget(t, frame.Message) {
+		e.step.Counters.BadPartials += uint64(len(frame.Signatures))
 	}
-	if frame.Message != t.message {
+	if frame.Message != t.Message {
 		return
 	}
-	root := e.Chain.SigningRoot(t.message)
+	root := e.Chain.SigningRoot(t.Message)
 	counts := false
 	for _, signature := range frame.Signatures {
 		set := t.partialSets[signature.Validator]
@@ -178,13 +176,13 @@ func (e *Engine) onPartials(t *task, from *peer, frame *wire.Partials) {
 			continue // the sender goes by another fork or sharing, and either of us may be behind
 		}
 		counts = true
-		if !set.senders.has(place) {
-			set.sameBasis = set.sameBasis.with(place)
+		if !set.senders.Has(place) {
+			set.sameBasis = set.sameBasis.With(place)
 		}
 		e.collect(t, set, from.id, signature.Point)
 	}
 	if counts {
-		t.mark(&t.memberTrace(from.id).Partial)
+		t.Mark(&t.MemberTrace(from.id).Partial)
 	}
 }
 
@@ -200,7 +198,7 @@ func (e *Engine) collect(t *task, set *partialSet, from cluster.OperatorID, part
 }
 
 func (e *Engine) onCombined(answer Combined) {
-	e.counters.Combines++
+	e.step.Counters.Combines++
 	t, set := e.partialSetOf(answer.Duty)
 	if set == nil || t.collector == nil || answer.Message != set.message {
 		return
@@ -208,8 +206,8 @@ func (e *Engine) onCombined(answer Combined) {
 	for _, x := range answer.Bad {
 		culprit := set.validator.Operators[x-1]
 		e.blame(culprit, answer.Duty)
-		if set.sameBasis.has(x - 1) {
-			t.catch(culprit, set.validator)
+		if set.sameBasis.Has(x - 1) {
+			t.Catch(culprit, set.validator)
 		}
 	}
 	completed := t.collector.onCombined(set, answer)
@@ -223,37 +221,37 @@ func (e *Engine) useSignature(t *task, set *partialSet) {
 	switch {
 	case t.value != nil && t.whole() == nil:
 		// The members that hold the block body submit it. So will we, if it comes.
-	case t.id.Kind == duty.KindEnvelope:
-		e.wakeAt(e.now.Wall) // for publishEnvelope
-	case t.id.Kind.Submitted():
+	case t.ID.Kind == duty.KindEnvelope:
+		e.step.WakeAt(e.step.Now.Wall) // for publishEnvelope
+	case t.ID.Kind.Submitted():
 		e.gather(&e.slot.submits, t, Submit{set.signed(t.whole())})
 		if _, hasBid := t.value.(*duty.BidOutline); hasBid {
-			e.wakeAt(e.now.Wall) // an envelope may wait for this block
+			e.step.WakeAt(e.step.Now.Wall) // an envelope may wait for this block
 		}
-		if t.id.Kind == duty.KindRegistration {
+		if t.ID.Kind == duty.KindRegistration {
 			e.keepRegistration(set)
 		}
-	case t.id.Kind == duty.KindEarlySelection:
+	case t.ID.Kind == duty.KindEarlySelection:
 		e.onEarlySelection(set.duty, *set.signature)
-	case t.id.Kind == duty.KindBuilderAuth:
+	case t.ID.Kind == duty.KindBuilderAuth:
 		e.keepAuth(set.signed(nil))
 	default:
-		e.wakeAt(e.now.Wall) // another duty needs this signature
+		e.step.WakeAt(e.step.Now.Wall) // another duty needs this signature
 	}
 }
 
 // blame makes a suspect of the member that sent a bad partial for a duty.
 func (e *Engine) blame(culprit cluster.OperatorID, d duty.Duty) {
-	e.counters.BadPartials++
+	e.step.Counters.BadPartials++
 	p := e.peerByID[culprit]
 	if p == nil {
-		e.notice(slog.LevelError, "our share of validator %d is not the one in its certificate", d.Validator)
+		e.step.Notice(slog.LevelError, "our share of validator %d is not the one in its certificate", d.Validator)
 		return
 	}
 	if d.Slot >= p.suspectUntil {
-		e.notice(slog.LevelWarn, "operator %d sent a bad partial signature for validator %d", p.id, d.Validator)
+		e.step.Notice(slog.LevelWarn, "operator %d sent a bad partial signature for validator %d", p.id, d.Validator)
 	}
-	p.suspectUntil = d.Slot + suspectSlots
+	p.suspectUntil = d.Slot + instance.SuspectSlots
 }
 
 // suspects reports whether an operator has lately sent a bad partial.

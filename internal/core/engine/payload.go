@@ -2,9 +2,9 @@ package engine
 
 import (
 	"errors"
-	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -18,15 +18,13 @@ import (
 // and a member with any other answer asks again.
 
 func (e *Engine) onPayloadStatus(status PayloadStatus) {
-	e.payloads = slices.DeleteFunc(e.payloads, func(s PayloadStatus) bool { return s.Block == status.Block })
-	kept := int(e.Chain.SlotsPerEpoch) + keptHeads // back to the epoch's target
-	e.payloads = append(e.payloads[max(0, len(e.payloads)-kept):], status)
-	e.judgeLastBlock()
+	e.heads.HearPayload(status.Block, status.Present)
+	e.history.JudgeLastBlock()
 	if e.slot == nil {
 		return
 	}
 	if data, standing := e.slot.standingData.(duty.Attestation); standing {
-		e.slot.standingData = e.withPayloadStatus(data)
+		e.slot.standingData = e.heads.WithPayloadStatus(data)
 	}
 }
 
@@ -44,72 +42,33 @@ type (
 	}
 )
 
-func (ReadPayload) isAction() {}
-func (PayloadRead) isEvent()  {}
+func (ReadPayload) IsAction() {}
+func (PayloadRead) IsEvent()  {}
 
 // readUnheardPayloads asks about the blocks that a vote can fall back on. A node announces a payload only while its block
 // is the head, so a member that has started since, or that polls, has not heard of it.
 func (e *Engine) readUnheardPayloads(view duty.View, data duty.Attestation) {
 	for _, block := range []duty.Root{data.Target.Root, view.Parent, view.BeforeParent} {
-		if _, known := e.payloadOf(block); view.SeparatePayload && !known && block != data.Head && block != (duty.Root{}) {
-			e.do(ReadPayload{block, data.Slot})
+		if _, known := e.heads.PayloadOf(block); view.SeparatePayload && !known && block != data.Head && block != (duty.Root{}) {
+			e.step.Do(ReadPayload{block, data.Slot})
 		}
 	}
 }
 
 func (e *Engine) onPayloadRead(answer PayloadRead) {
-	if _, known := e.payloadOf(answer.Block); answer.Err == nil && !known {
+	if _, known := e.heads.PayloadOf(answer.Block); answer.Err == nil && !known {
 		e.onPayloadStatus(PayloadStatus{answer.Block, answer.Present})
 		e.advanceAll()
 	}
 }
 
-// payloadOf returns our node's latest word on a block's payload.
-func (e *Engine) payloadOf(block duty.Root) (present, known bool) {
-	i := slices.IndexFunc(e.payloads, func(s PayloadStatus) bool { return s.Block == block })
-	return i >= 0 && e.payloads[i].Present, i >= 0
-}
-
-// withFullBlocks adds to an attestation's view what our node has said of the payloads of the blocks in it.
-func (e *Engine) withFullBlocks(view duty.View) duty.View {
-	own, attests := view.Own.(duty.Attestation)
-	if !attests || !view.SeparatePayload {
-		return view
-	}
-	status := func(block duty.Root) (full, unheard bool) {
-		present, known := e.payloadOf(block)
-		return present, !known
-	}
-	view.Full.Target = own.Index == 1
-	if own.Head != own.Target.Root {
-		view.Full.Target, view.Unheard.Target = status(own.Target.Root)
-	}
-	view.Full.Parent, view.Unheard.Parent = status(view.Parent)
-	view.Full.BeforeParent, view.Unheard.BeforeParent = status(view.BeforeParent)
-	return view
-}
-
-// withPayloadStatus gives attestation data for an older head the index that our node would give it now.
-// The node's last answer may not have that index: a vote for the slot's own block always has 0.
-func (e *Engine) withPayloadStatus(data duty.Attestation) duty.Attestation {
-	present, known := e.payloadOf(data.Head)
-	if !e.Chain.RulesAt(data.Slot).SeparatePayload || !known {
-		return data
-	}
-	data.Index = 0
-	if present {
-		data.Index = 1
-	}
-	return data
-}
-
 // payloadMayStillCome reports whether it is too early to ask about a task's payload.
 func (e *Engine) payloadMayStillCome(t *task) bool {
-	if t.id.Kind != duty.KindPayloadAttestation {
+	if t.ID.Kind != duty.KindPayloadAttestation {
 		return false
 	}
-	payloadDue, _ := e.Chain.Window(t.id.Kind, t.id.Slot)
-	return !e.awaited(e.byNodesClocks(payloadDue))
+	payloadDue, _ := e.Chain.Window(t.ID.Kind, t.ID.Slot)
+	return !e.step.Awaited(e.byNodesClocks(payloadDue))
 }
 
 // byNodesClocks returns when the beacon nodes' clocks reach a deadline of the slot's payload or blobs.
@@ -122,7 +81,7 @@ func (e *Engine) byNodesClocks(deadline time.Time) time.Time {
 // onPayloadAnswer takes the node's word on a payload, unless the blobs could still come when it was asked.
 func (e *Engine) onPayloadAnswer(f *fetch, value duty.Value) {
 	blobsDue := e.Chain.BlobsDue(f.view.Slot)
-	blobsDue = later(blobsDue, e.byNodesClocks(blobsDue)) // the others judge our vote by the time on our own clock
+	blobsDue = instance.Later(blobsDue, e.byNodesClocks(blobsDue)) // the others judge our vote by the time on our own clock
 	early := f.askedAt.Before(blobsDue)
 	if f.err == nil && early && !value.(duty.PayloadAttestation).Full() {
 		f.err = duty.ErrNotFinal
@@ -134,14 +93,14 @@ func (e *Engine) onPayloadAnswer(f *fetch, value duty.Value) {
 	case f.err == nil:
 		e.takeAnswer(f, value)
 	case early:
-		f.retryAt = earlier(e.afterFetchPause(), blobsDue)
+		f.retryAt = instance.Earlier(e.afterFetchPause(), blobsDue)
 	case noBlock:
 		f.retryAt = e.Chain.Start(f.view.Slot + 1) // a block that comes later is owed no vote
 	default:
 		f.retryAt = e.afterFetchPause()
 	}
 	if awaited := early && errors.Is(f.err, duty.ErrNotFinal); f.err != nil && !noBlock && !awaited {
-		e.counters.BeaconErrors++
+		e.step.Counters.BeaconErrors++
 	}
 }
 
@@ -150,7 +109,7 @@ func (e *Engine) onPayloadAnswer(f *fetch, value duty.Value) {
 func (e *Engine) owedNothing(d duty.Duty) bool {
 	t := e.slot.taskByID[e.instanceOf(d)]
 	switch {
-	case t != nil && t.message != nil:
+	case t != nil && t.Message != nil:
 		return false
 	case d.Kind == duty.KindEnvelope:
 		return true
@@ -159,13 +118,4 @@ func (e *Engine) owedNothing(d duty.Duty) bool {
 		return f != nil && errors.Is(f.err, duty.ErrNoBlock)
 	}
 	return false
-}
-
-// lacksPayload returns 0 for a vote whose head has its payload, and otherwise 1.
-// Of two votes for one head, the leader prefers the first: an honest node has verified that payload.
-func lacksPayload(value duty.Value) duty.Slot {
-	if vote, attests := value.(duty.Attestation); attests && vote.Index == 1 {
-		return 0
-	}
-	return 1
 }

@@ -39,10 +39,10 @@ func (e *Engine) compareClocks() {
 		ahead = 0
 	case e.peersAhead != 0 || e.recovery.State().ClockWrong: // it has been said
 	case ahead > 0:
-		e.notice(slog.LevelWarn, "most peers' clocks are %v ahead of ours."+advice, ahead.Round(time.Millisecond))
+		e.step.Notice(slog.LevelWarn, "most peers' clocks are %v ahead of ours."+advice, ahead.Round(time.Millisecond))
 	default:
 		behind := -ahead.Round(time.Millisecond)
-		e.notice(slog.LevelWarn,
+		e.step.Notice(slog.LevelWarn,
 			"most peers' clocks are %v behind ours, or their frames take that long."+advice, behind)
 	}
 	e.peersAhead = ahead

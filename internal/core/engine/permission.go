@@ -63,10 +63,10 @@ func (e *Engine) may(act conditions) bool {
 	case unmet&slotBegun != 0:
 		// If the wait is not known, recovery says when to try again.
 		if wait, known := e.recovery.Until(e.slot.number); known {
-			e.wakeAt(e.now.Wall.Add(wait))
+			e.step.WakeAt(e.step.Now.Wall.Add(wait))
 		}
 	case unmet&ownClockInSlot != 0:
-		e.wakeAt(e.Chain.Start(e.slot.number))
+		e.step.WakeAt(e.Chain.Start(e.slot.number))
 	}
 	return unmet == 0
 }
@@ -79,10 +79,10 @@ func (e *Engine) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
 	if wanted&slotOpen != 0 && !e.Guard.Open(s) {
 		unmet |= slotOpen
 	}
-	if wanted&nodeInSync != 0 && !e.slot.inSync && e.head.Slot < s {
+	if wanted&nodeInSync != 0 && !e.slot.inSync && e.heads.Latest().Slot < s {
 		unmet |= nodeInSync
 	}
-	if wanted&stillInSync != 0 && e.now.Mono >= e.inSyncUntil {
+	if wanted&stillInSync != 0 && e.step.Now.Mono >= e.inSyncUntil {
 		unmet |= stillInSync
 	}
 	if wanted&slotBegun != 0 {
@@ -90,10 +90,12 @@ func (e *Engine) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
 			unmet |= slotBegun
 		}
 	}
-	if wanted&ownClockInSlot != 0 && !e.reached(e.Chain.Start(s)) {
+	if wanted&ownClockInSlot != 0 && !e.step.Reached(e.Chain.Start(s)) {
 		unmet |= ownClockInSlot
 	}
 	return unmet
 }
 
-func (e *Engine) afterFetchPause() time.Time { return e.now.Wall.Add(e.Chain.Span(duty.FetchPause)) }
+func (e *Engine) afterFetchPause() time.Time {
+	return e.step.Now.Wall.Add(e.Chain.Span(duty.FetchPause))
+}

@@ -56,7 +56,7 @@ func (e *Engine) keepAuth(signed duty.Signed) {
 	}
 	if listed := e.listedBuilders(d); d.CommitteeIndex < uint64(len(listed)) {
 		signed.Builder = &listed[d.CommitteeIndex]
-		e.do(Submit{signed})
+		e.step.Do(Submit{signed})
 	}
 }
 

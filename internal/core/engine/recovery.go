@@ -6,16 +6,16 @@ package engine
 func (e *Engine) obeyRecovery() {
 	orders := e.recovery.Orders()
 	for _, n := range orders.Notices {
-		e.do(Notice(n))
+		e.step.Do(Notice(n))
 	}
 	if orders.ReadClocks {
-		e.do(ReadClocks{})
+		e.step.Do(ReadClocks{})
 	}
 	if orders.SavePlans != 0 {
-		e.do(SavePlans{orders.SavePlans})
+		e.step.Do(SavePlans{orders.SavePlans})
 	}
 	for _, out := range orders.Send {
-		e.send(out.To, out.Frame)
+		e.step.Send(out.To, out.Frame)
 	}
 	if orders.Started && e.slot != nil {
 		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done

@@ -25,21 +25,21 @@ func (e *Engine) keepRegistration(set *partialSet) {
 
 // reuseRegistration completes a new partial set with a kept signature, if there is one for the set's message.
 func (e *Engine) reuseRegistration(t *task, set *partialSet) {
-	if t.id.Kind != duty.KindRegistration {
+	if t.ID.Kind != duty.KindRegistration {
 		return
 	}
 	kept, found := e.registrations[set.duty.Validator]
 	if !found || kept.root != set.message.Root() {
 		return
 	}
-	t.trace.Reused = true
+	t.Trace.Reused = true
 	t.collector.complete(set, kept.signature)
 	e.useSignature(t, set)
 }
 
 // needsOurPartial reports whether we lack a set's signature, or another member has shown that it does.
 func (e *Engine) needsOurPartial(t *task, set *partialSet) bool {
-	return set.signature == nil || t.heard != 0 || e.inbox.has(t.id)
+	return set.signature == nil || t.Heard != 0 || e.inbox.has(t.ID)
 }
 
 // dropRegistrations forgets the registrations of the validators that we no longer serve.

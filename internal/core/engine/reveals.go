@@ -5,6 +5,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 )
 
 // earlyReveal is what came of signing a proposer's RANDAO reveal in the slot before its proposal.
@@ -17,13 +18,13 @@ type earlyReveal struct {
 // keepEarlyReveal remembers a task's early reveals for the next slot, as the task is dropped.
 func (e *Engine) keepEarlyReveal(t *task) {
 	var heard []cluster.OperatorID
-	for place, id := range t.committee.Members {
-		if t.heard.has(place) {
+	for place, id := range t.Committee.Members {
+		if t.Heard.Has(place) {
 			heard = append(heard, id)
 		}
 	}
-	maps.DeleteFunc(e.reveals, func(kept turn, _ earlyReveal) bool { return kept.slot != t.id.Slot+1 })
-	for _, d := range t.duties {
+	maps.DeleteFunc(e.reveals, func(kept turn, _ earlyReveal) bool { return kept.slot != t.ID.Slot+1 })
+	for _, d := range t.Duties {
 		if set := t.partialSets[d.Validator]; set != nil {
 			e.reveals[turn{d.Slot + 1, d.Validator}] = earlyReveal{set.signature, heard}
 		}
@@ -31,10 +32,10 @@ func (e *Engine) keepEarlyReveal(t *task) {
 }
 
 // heardEarly returns the members of a proposal's committee that took part in its early reveal.
-func (e *Engine) heardEarly(t *task) (heard placeSet) {
-	for _, id := range e.reveals[turn{t.id.Slot, t.duties[0].Validator}].heard {
-		if place := t.committee.Position(id); place >= 0 {
-			heard = heard.with(place)
+func (e *Engine) heardEarly(t *task) (heard instance.Places) {
+	for _, id := range e.reveals[turn{t.ID.Slot, t.Duties[0].Validator}].heard {
+		if place := t.Committee.Position(id); place >= 0 {
+			heard = heard.With(place)
 		}
 	}
 	return heard

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 
+	"github.com/splitkey/splitkey/internal/core/blockbody"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -17,19 +18,19 @@ var (
 
 // dropMalformed counts a frame that no honest peer sends, and now and then names the sender in the log.
 func (e *Engine) dropMalformed(from cluster.OperatorID, why error) {
-	e.counters.Malformed++
+	e.step.Counters.Malformed++
 	line, due := e.malformedFrames.Add(uint32(from), why)
 	if due {
-		e.notice(slog.LevelWarn, "%s", line)
+		e.step.Notice(slog.LevelWarn, "%s", line)
 	}
 }
 
 // dropStray is like dropMalformed, but gives no warning: the sender may only have taken up a seat before we have.
 func (e *Engine) dropStray(from cluster.OperatorID) {
-	e.counters.Malformed++
+	e.step.Counters.Malformed++
 	line, due := e.strayFrames.Add(uint32(from), errStray)
 	if due {
-		e.notice(slog.LevelInfo, "%s", line)
+		e.step.Notice(slog.LevelInfo, "%s", line)
 	}
 }
 
@@ -45,12 +46,12 @@ func (e *Engine) route(id wire.Instance, f taskFrame) {
 		return
 	}
 	if !e.timely(id) {
-		e.counters.Untimely++
+		e.step.Counters.Untimely++
 		return
 	}
 	t := e.slot.taskByID[id]
 	if t == nil {
-		if !e.deliverWarming(id, f) {
+		if !e.deliverWarming(f) {
 			e.hold(id, f)
 		}
 		return
@@ -73,24 +74,24 @@ func (e *Engine) timely(id wire.Instance) bool {
 func (e *Engine) hold(id wire.Instance, f taskFrame) {
 	held := e.inbox.hold(id, f)
 	if !held {
-		e.counters.Crowded++
+		e.step.Counters.Crowded++
 	}
 }
 
 // deliver gives a frame to its task, if the task is ready for it.
 func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
-	if !warmedEarly(t, f) {
-		t.hear(f.from.id)
+	if !blockbody.MayComeEarly(f.frame) || !f.sent.Before(t.Pace.Opens) {
+		t.Hear(f.from.id) // the sender of a frame from before the slot may have died since
 	}
 	switch frame := f.frame.(type) {
 	case *wire.Consensus:
 		if t.agreement == nil || !e.may(toWork) {
 			return false
 		}
-		t.agreement.receive(f.from.id, frame.Message, f.sent)
+		t.agreement.Receive(f.from.id, frame.Message, f.sent)
 		t.takeDecision()
 	case *wire.Partials:
-		if t.message == nil || len(t.partialSets) == 0 {
+		if t.Message == nil || len(t.partialSets) == 0 {
 			return false
 		}
 		if t.scheme == (blsScheme{}) {
@@ -98,16 +99,19 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 		}
 	case *wire.Coins, *wire.LeafPartials:
 		return e.deliverLeafFrame(t, f)
-	case *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Padding, *wire.Shortfall:
-		e.deliverBody(t, f)
 	case *wire.Offer:
 		if t.agreement == nil || !e.may(toWork) {
 			return false
 		}
-		if t.agreement.appraiser != nil {
-			t.agreement.appraiser.hearOffer(f.from.id, frame.Offer)
-			t.agreement.see(t.agreement.view)
+		if t.proposal != nil {
+			t.proposal.HearOffer(f.from.id, frame.Offer)
 			t.takeDecision()
+		}
+	default:
+		if t.proposal == nil {
+			e.dropMalformed(f.from.id, errNoBody)
+		} else if err := t.proposal.HearOfBody(f.from.id, frame, f.sent); err != nil {
+			e.dropMalformed(f.from.id, err)
 		}
 	}
 	return true
@@ -115,7 +119,7 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 
 // releaseHeld delivers the frames that a task has become ready for.
 func (e *Engine) releaseHeld(t *task) {
-	e.inbox.release(t.id, func(f taskFrame) bool { return e.deliver(t, f) })
+	e.inbox.release(t.ID, func(f taskFrame) bool { return e.deliver(t, f) })
 }
 
 // expectBlocks tells the inbox which peers share a proposal with us in this slot or the next.

@@ -27,7 +27,7 @@ func (e *Engine) schedule() {
 	s.nextMilestone = e.Chain.Start(s.number + 1)
 	s.addMilestone(e.Chain.Due(s.number))
 	for _, t := range s.tasks {
-		t.duties = nil
+		t.Duties = nil
 	}
 	for _, d := range e.agenda(s.number) {
 		if d.Kind == duty.KindSyncMessage {
@@ -47,7 +47,7 @@ func (e *Engine) schedule() {
 		e.setWait(t)
 	}
 	e.subscribeLate()
-	e.wakeAt(s.nextMilestone)
+	e.step.WakeAt(s.nextMilestone)
 	e.advanceAll()
 }
 
@@ -119,7 +119,7 @@ func (e *Engine) assign(d duty.Duty) {
 		e.slot.tasks = append(e.slot.tasks, t)
 		e.slot.taskByID[id] = t
 	}
-	t.duties = append(t.duties, d)
+	t.Duties = append(t.Duties, d)
 }
 
 func (e *Engine) instanceOf(d duty.Duty) wire.Instance {

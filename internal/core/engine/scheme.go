@@ -35,7 +35,7 @@ type blsScheme struct{}
 func (blsScheme) prepare(*Engine, *task) {}
 
 func (blsScheme) request(t *task, _ *partialSet, d duty.Duty) (_ slashing.SignRequest, ready bool) {
-	return slashing.SignRequest{Duty: d, Message: t.message}, true
+	return slashing.SignRequest{Duty: d, Message: t.Message}, true
 }
 
 func (blsScheme) release(e *Engine, t *task, results []*slashing.SignResult) {
@@ -48,7 +48,7 @@ func (blsScheme) release(e *Engine, t *task, results []*slashing.SignResult) {
 		e.collect(t, t.partialSets[r.Duty.Validator], e.Self, r.Partial)
 	}
 	for chunk := range slices.Chunk(signatures, wire.MaxItems) {
-		e.broadcast(t.recipients(), &wire.Partials{Instance: t.id, Message: t.message, Signatures: chunk})
+		e.step.Broadcast(t.recipients(), &wire.Partials{Instance: t.ID, Message: t.Message, Signatures: chunk})
 	}
 }
 

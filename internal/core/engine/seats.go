@@ -2,6 +2,8 @@ package engine
 
 import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
+	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -22,7 +24,7 @@ func (e *Engine) policyOf(d duty.Duty) duty.Policy {
 func (e *Engine) onReseat(event Reseat) {
 	const slotsToHear = 2 // the rest of this slot, and the next
 	if e.slot != nil {
-		e.doubtUntil = e.slot.number + slotsToHear
+		e.step.DoubtUntil = e.slot.number + slotsToHear
 	}
 	e.nextCluster = event.Cluster
 	e.reseat()
@@ -70,4 +72,22 @@ func (e *Engine) meetPeers() {
 			p.shared = append(p.shared, v)
 		}
 	}
+}
+
+// measureRoundTrip takes what a peer's message says about our frames.
+func (e *Engine) measureRoundTrip(from *peer, m *wire.Consensus) {
+	committee := e.Cluster.Committee(m.Instance.Committee)
+	if committee != nil && len(m.Delays) == len(committee.Members) {
+		from.meter.CloseLoop(m.Delays[committee.Position(e.Self)])
+	}
+}
+
+func (e *Engine) tripMetersOf(c *cluster.Committee) instance.Meters {
+	meters := make(instance.Meters, len(c.Members))
+	for place, id := range c.Members {
+		if p := e.peerByID[id]; p != nil {
+			meters[place] = &p.meter
+		}
+	}
+	return meters
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/agreement"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -33,7 +35,7 @@ type slot struct {
 	signs   gathering
 	submits gathering
 
-	sightings    sightings
+	sightings    agreement.Sightings
 	lanesCounted bool // Engine.hasEachLane is up to date
 
 	tasks    []*task
@@ -54,23 +56,23 @@ func (e *Engine) past(k duty.Kind, s duty.Slot) bool {
 
 // keepTime does all that the passing of time calls for.
 func (e *Engine) keepTime() {
-	number, started := e.Chain.SlotAt(e.now.Wall)
+	number, started := e.Chain.SlotAt(e.step.Now.Wall)
 	if !started {
 		return
 	}
-	if e.slot != nil && e.reached(e.slot.nextMilestone) {
+	if e.slot != nil && e.step.Reached(e.slot.nextMilestone) {
 		e.passMilestone()
 	}
 	e.reseat()
 	if e.slot == nil || number > e.slot.number {
 		e.beginSlot(number)
 	}
-	if !e.reached(e.nextSweep()) {
+	if !e.step.Reached(e.nextSweep()) {
 		return
 	}
 	// Whatever still waits for a moment sets the alarm again.
-	e.alarm = e.slot.nextMilestone
-	e.slot.sweptAt = e.now.Wall
+	e.step.Alarm = e.slot.nextMilestone
+	e.slot.sweptAt = e.step.Now.Wall
 	e.waitForBlock()
 	e.advanceAll()
 }
@@ -81,10 +83,10 @@ func (e *Engine) nextSweep() time.Time {
 	const manyTasks, restPerTask = 256, 20 * time.Microsecond
 	s := e.slot
 	if len(s.tasks) <= manyTasks {
-		return e.alarm
+		return e.step.Alarm
 	}
 	rested := s.sweptAt.Add(min(time.Duration(len(s.tasks))*restPerTask, 2*e.Chain.Span(duty.Grace)))
-	return later(e.alarm, earlier(rested, s.nextMilestone))
+	return instance.Later(e.step.Alarm, instance.Earlier(rested, s.nextMilestone))
 }
 
 func (e *Engine) beginSlot(number duty.Slot) {
@@ -92,18 +94,18 @@ func (e *Engine) beginSlot(number duty.Slot) {
 	start := e.Chain.Start(number)
 	e.slot = &slot{
 		number:        number,
-		waitOver:      e.head.Slot >= number,
-		blockInTime:   e.head.Slot >= number,
+		waitOver:      e.heads.Latest().Slot >= number,
+		blockInTime:   e.heads.Latest().Slot >= number,
 		askSyncAt:     e.afterFetchPause(), // each slot begins with a ReadClocks
 		lastMilestone: start,
-		standingData:  e.carryOver(number),
-		sightings:     sightings{},
+		standingData:  e.heads.CarryOver(number),
+		sightings:     agreement.Sightings{},
 		taskByID:      map[wire.Instance]*task{},
 		fetches:       map[fetchKey]*fetch{},
 		asking:        map[duty.Query]*fetch{},
 		voted:         map[wire.Instance]duty.Message{},
 	}
-	e.wakeAt(e.now.Wall)
+	e.step.WakeAt(e.step.Now.Wall)
 	clockWentBack := e.settled.After(e.Chain.Start(number + 1))
 	if e.settled.IsZero() || clockWentBack {
 		e.settled = start
@@ -115,9 +117,9 @@ func (e *Engine) beginSlot(number duty.Slot) {
 // passMilestone drops what is due and undone, and takes up what has opened.
 func (e *Engine) passMilestone() {
 	s := e.slot
-	s.lastMilestone = e.now.Wall
+	s.lastMilestone = e.step.Now.Wall
 	e.settle(s.lastMilestone)
-	isPast := func(t *task) bool { return e.past(t.id.Kind, t.id.Slot) }
+	isPast := func(t *task) bool { return e.past(t.ID.Kind, t.ID.Slot) }
 	for _, t := range s.tasks {
 		if isPast(t) {
 			e.retire(t)
@@ -143,19 +145,19 @@ func (e *Engine) passMilestone() {
 // retire forgets a task whose deadline has passed.
 // The task's vote is kept, decided or not, because the aggregate's query names that vote.
 func (e *Engine) retire(t *task) {
-	delete(e.slot.taskByID, t.id)
-	if t.id.Kind == duty.KindEarlyReveal {
+	delete(e.slot.taskByID, t.ID)
+	if t.ID.Kind == duty.KindEarlyReveal {
 		e.keepEarlyReveal(t)
 	}
-	if t.id.Kind == duty.KindAttestation && t.agreement != nil && t.agreement.round() > 1 {
-		e.counters.RoundChanges++
+	if t.ID.Kind == duty.KindAttestation && t.agreement != nil && t.agreement.Round() > 1 {
+		e.step.Counters.RoundChanges++
 	}
 	switch {
-	case !t.id.Kind.WaitsForHead():
-	case t.message != nil:
-		e.slot.voted[t.id] = t.message
+	case !t.ID.Kind.WaitsForHead():
+	case t.Message != nil:
+		e.slot.voted[t.ID] = t.Message
 	case t.own != nil:
-		e.slot.voted[t.id] = t.own.Message()
+		e.slot.voted[t.ID] = t.own.Message()
 	}
 }
 
@@ -164,8 +166,8 @@ func (e *Engine) retire(t *task) {
 func (e *Engine) doPeriodicJobs() {
 	number := e.slot.number
 	// Our clock alone does not make a duty past: the clock may be ahead, and come back.
-	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.head.Slot })
-	sureEpoch := e.Chain.EpochOf(min(number, e.head.Slot))
+	maps.DeleteFunc(e.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < number && s <= e.heads.Latest().Slot })
+	sureEpoch := e.Chain.EpochOf(min(number, e.heads.Latest().Slot))
 	maps.DeleteFunc(e.listed, func(l dutyList, _ bool) bool { return l.epoch < sureEpoch })
 	maps.DeleteFunc(e.attesters, func(epoch duty.Epoch, _ []duty.ValidatorIndex) bool { return epoch < sureEpoch })
 	maps.DeleteFunc(e.proofs, func(t turn, _ tbls.Signature) bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -24,12 +25,12 @@ func TestSlowChecksCostNoSum(t *testing.T) {
 			}
 			b.kill(1)
 			b.intercept = func(m *member, action engine.Action) bool {
-				check, checks := action.(engine.CheckSum)
+				check, checks := action.(agreement.CheckSum)
 				if !checks {
 					return b.serve(m, action)
 				}
 				at := b.now.Add(check.Limit.Truncate(step) + step)
-				b.delayed[at] = append(b.delayed[at], func() { b.post(m.Self, engine.SumChecked{CheckSum: check}) })
+				b.delayed[at] = append(b.delayed[at], func() { b.post(m.Self, agreement.SumChecked{CheckSum: check}) })
 				return true
 			}
 			for s := duty.Slot(firstSlot); s < firstSlot+4; s++ {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -34,22 +35,7 @@ type State struct {
 }
 
 // Counters count from the engine's start.
-type Counters struct {
-	Partials uint64 `json:"partials_released"`
-	Refused  uint64 `json:"partials_refused"`
-	Combines uint64 `json:"combines"` // times that the partials did not all come and fit, so a pairing was needed
-	Timeouts uint64 `json:"round_timeouts"`
-	// RoundChanges counts the instances of attestations that left their first round, by a timeout or on a split.
-	RoundChanges uint64 `json:"attestation_round_changes"`
-
-	// Input that was dropped.
-	Malformed    uint64 `json:"frames_malformed"`
-	Untimely     uint64 `json:"frames_untimely"`
-	Crowded      uint64 `json:"frames_over_allowance"`
-	BadVotes     uint64 `json:"bad_votes"`
-	BadPartials  uint64 `json:"bad_partials"`
-	BeaconErrors uint64 `json:"beacon_errors"`
-}
+type Counters = instance.Counters
 
 // State returns how the engine is doing. Like Step, it is for the driver's one goroutine.
 func (e *Engine) State() State {
@@ -58,8 +44,8 @@ func (e *Engine) State() State {
 		PeersAheadMS: e.peersAhead.Milliseconds(),
 		StoreFailing: e.storeFailing,
 		HasEachLane:  e.hasEachLane,
-		Counters:     e.counters,
-		PoorBlocks:   e.poorBlocks,
+		Counters:     e.step.Counters,
+		PoorBlocks:   e.history.PoorBlocks(),
 	}
 	if e.slot != nil {
 		s.Slot = e.slot.number

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -57,7 +58,7 @@ func takeStrayBids(t *testing.T, size, bidders int, turn qbft.Round, hop time.Du
 	g := newGloasNetwork(t, size, firstSlot, duty.PolicyChange{Policy: duty.Policy{Builder: true}})
 	d := duty.Duty{Kind: duty.KindProposal, Slot: s}
 	id := wire.InstanceOf(g.committee(), d)
-	voters := engine.Voters(g.keys.Cluster, id)
+	voters := agreement.Voters(g.keys.Cluster, id)
 	var inTurn []cluster.OperatorID
 	for k := range qbft.Round(size) {
 		inTurn = append(inTurn, g.committee().Members[voters.Leader(1+turn+k)])

@@ -34,6 +34,6 @@ func (e *Engine) subscribeLate() {
 func (e *Engine) subscribe(d duty.Duty) {
 	if !e.subscribed[d] && !e.passedOver(d) {
 		e.subscribed[d] = true
-		e.do(Subscribe{d})
+		e.step.Do(Subscribe{d})
 	}
 }

@@ -23,7 +23,7 @@ func TestOnlyASlotWithManyTasksRestsBetweenSweeps(t *testing.T) {
 	} {
 		e := &Engine{slot: &slot{tasks: make([]*task, c.tasks), sweptAt: swept, nextMilestone: swept.Add(c.milestone)}}
 		e.Chain = &duty.Chain{SlotLength: 12 * time.Second, Deadline: 4 * time.Second}
-		e.alarm = swept.Add(c.alarm)
+		e.step.Alarm = swept.Add(c.alarm)
 		if got := e.nextSweep().Sub(swept); got != c.want {
 			t.Errorf("%s: the next sweep is after %v, not %v", c.name, got, c.want)
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -87,7 +88,7 @@ func TestThreeHeadsBesideDeadMembersAreSettledOnFarLinks(t *testing.T) {
 func TestALeaderWithTheSlotsBlockProposesASyncMessageThatTheOthersHave(t *testing.T) {
 	const s = firstSlot + 2
 	b := newBusyNetwork(t, 0)
-	voters := engine.Voters(b.keys.Cluster, wire.Instance{Committee: b.committee().ID, Slot: s, Kind: duty.KindSyncMessage})
+	voters := agreement.Voters(b.keys.Cluster, wire.Instance{Committee: b.committee().ID, Slot: s, Kind: duty.KindSyncMessage})
 	leader := func(r qbft.Round) *member { return b.members[b.committee().Members[voters.Leader(r)]] }
 	leader(3).blockLag = chain.SlotLength
 	leader(4).blockLag = 2 * chain.SlotLength

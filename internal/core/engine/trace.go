@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -29,24 +30,11 @@ type DutyTrace struct {
 	Failure  *Failure // nil if it is done
 }
 
-// TaskTrace is how a task went.
-type TaskTrace struct {
-	Members    []MemberTrace // in the committee's order; none if the task was never begun
-	Collecting bool
-	Reused     bool  // the signature was kept from an earlier epoch, so no member owed us anything
-	Round      uint8 // 0 if we never joined
-
-	Opened, Fetched, Decided time.Duration
-
-	Earnings duty.Earnings // of a decided block
-}
-
-// MemberTrace is what a member did in a task.
-type MemberTrace struct {
-	ID             cluster.OperatorID
-	Lied           bool
-	Heard, Partial time.Duration
-}
+// The parts of a DutyTrace that the machines of a task fill in.
+type (
+	TaskTrace   = instance.TaskTrace
+	MemberTrace = instance.MemberTrace
+)
 
 // Failure is how things stood when a duty was given up.
 type Failure struct {
@@ -58,40 +46,6 @@ type Failure struct {
 	Misfit  error                // why we would not vote for another's
 	Refusal error                // why we would not or could not sign
 	Lacking []cluster.OperatorID // as a collector, those from whom we had no good partial
-}
-
-// mark sets one of a trace's times to now, unless that time is set already.
-func (in *instance) mark(at *time.Duration) {
-	if *at == 0 {
-		*at = max(1, in.now.Wall.Sub(in.chain.Start(in.id.Slot)))
-	}
-}
-
-func newTrace(t *task) *TaskTrace {
-	trace := &TaskTrace{Members: make([]MemberTrace, len(t.committee.Members)), Collecting: t.collector != nil}
-	for i, id := range t.committee.Members {
-		trace.Members[i].ID = id
-	}
-	return trace
-}
-
-func (in *instance) memberTrace(id cluster.OperatorID) *MemberTrace {
-	return &in.trace.Members[in.committee.Position(id)]
-}
-
-// catch notes that a member provably lied, and tells the driver at once.
-// The duty trace would not do: a RANDAO reveal or a selection has no trace,
-// and a suspect's later partials go unchecked.
-//
-// The driver is not told just after a resharing. A partial does not name its sharing, so an honest one may look bad.
-func (in *instance) catch(culprit cluster.OperatorID, v *cluster.Validator) {
-	if trace := in.memberTrace(culprit); !trace.Lied && culprit != in.self {
-		trace.Lied = true
-		in.liedIn[culprit] = in.id.Slot
-		if v.Generation == 0 || in.id.Slot >= in.doubtUntil {
-			in.do(Caught{culprit, v.Pool, in.id.Slot})
-		}
-	}
 }
 
 // settle reports the traces of the duties that are due by until, including those of slots that we slept through.
@@ -127,7 +81,7 @@ func (e *Engine) settle(until time.Time) {
 	}
 	e.settled = until
 	if len(traces) > 0 {
-		e.do(Settled{traces})
+		e.step.Do(Settled{traces})
 	}
 }
 
@@ -145,18 +99,18 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 		trace.Trace = new(TaskTrace)
 		return trace
 	}
-	trace.Trace = t.trace
+	trace.Trace = t.Trace
 	if d.Kind == duty.KindProposal && t.value != nil {
-		t.trace.Earnings = duty.EarningsOf(t.value, t.whole(), t.own)
+		t.Trace.Earnings = duty.EarningsOf(t.value, t.whole(), t.own)
 	}
 	if t.value != nil && t.whole() == nil {
-		t.trace.Collecting = false // the block body never came, so the signature was not ours to submit
+		t.Trace.Collecting = false // the block body never came, so the signature was not ours to submit
 	}
 	if d.Kind == duty.KindEnvelope && t.value == nil {
-		t.trace.Collecting = false // likewise, or its block never came
+		t.Trace.Collecting = false // likewise, or its block never came
 	}
 	if t.agreement != nil {
-		t.trace.Round = uint8(t.agreement.round())
+		t.Trace.Round = uint8(t.agreement.Round())
 	}
 	if set := t.partialSets[d.Validator]; set != nil {
 		trace.Released = set.releasedAt
@@ -181,7 +135,7 @@ func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 		return f
 	}
 	if t.agreement != nil {
-		f.Misfit = t.agreement.misfit
+		f.Misfit = t.agreement.Misfit()
 	}
 	if answer := e.slot.fetches[e.fetchKeyOf(t)]; answer != nil {
 		f.Beacon = answer.err

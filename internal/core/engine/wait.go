@@ -33,30 +33,30 @@ func (e *Engine) waitFor(duties []duty.Duty) time.Duration {
 
 // setWait gives a vote's task the wait of its own duties, unless the task has begun.
 func (e *Engine) setWait(t *task) {
-	if !t.id.Kind.WaitsForHead() || t.agreement != nil || t.waitOver {
+	if !t.ID.Kind.WaitsForHead() || t.agreement != nil || t.waitOver {
 		return
 	}
-	least := min(e.AttestationWait, e.Chain.Hasten(e.ownWait, t.id.Slot))
-	t.wait = max(least, e.Chain.Hasten(e.waitFor(t.duties), t.id.Slot))
-	t.pace.ready = t.pace.opens.Add(t.wait)
+	least := min(e.AttestationWait, e.Chain.Hasten(e.ownWait, t.ID.Slot))
+	t.wait = max(least, e.Chain.Hasten(e.waitFor(t.Duties), t.ID.Slot))
+	t.Pace.Ready = t.Pace.Opens.Add(t.wait)
 }
 
 // opened reports whether a task waits no longer for the slot's block.
 func (e *Engine) opened(t *task) bool {
 	switch {
-	case !t.id.Kind.WaitsForHead():
+	case !t.ID.Kind.WaitsForHead():
 		return true
 	case t.wait == e.AttestationWait:
 		t.waitOver = e.slot.waitOver
 	case !t.waitOver:
-		t.waitOver = e.head.Slot >= e.slot.number || e.awaited(e.waitEnds(t.wait))
+		t.waitOver = e.heads.Latest().Slot >= e.slot.number || e.step.Awaited(e.waitEnds(t.wait))
 	}
 	return t.waitOver
 }
 
 // fetchKeyOf names the answer that a task goes by. If the block comes within every wait, all tasks share one.
 func (e *Engine) fetchKeyOf(t *task) fetchKey {
-	if !t.id.Kind.WaitsForHead() || e.slot.blockInTime && t.wait > e.AttestationWait {
+	if !t.ID.Kind.WaitsForHead() || e.slot.blockInTime && t.wait > e.AttestationWait {
 		return fetchKey{Query: t.query}
 	}
 	return fetchKey{t.query, t.wait - e.AttestationWait}
@@ -64,7 +64,7 @@ func (e *Engine) fetchKeyOf(t *task) fetchKey {
 
 // waitForBlock ends the slot's own wait for its block, if the time for that has come.
 func (e *Engine) waitForBlock() {
-	e.slot.waitOver = e.slot.waitOver || e.awaited(e.waitEnds(e.AttestationWait))
+	e.slot.waitOver = e.slot.waitOver || e.step.Awaited(e.waitEnds(e.AttestationWait))
 }
 
 // waitEnds returns when a wait for the slot's block ends. The wait goes by the beacon nodes' clocks.

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/agreement"
+	"github.com/splitkey/splitkey/internal/core/instance"
+	leaders "github.com/splitkey/splitkey/internal/core/proposal"
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -234,7 +236,11 @@ func (p *plot) among(to, favoured []qbft.Member) []qbft.Member {
 }
 
 func (a *adversary) roundEnd(p *plot, r qbft.Round, began time.Time) time.Time {
-	return engine.RoundEnd(a.Config, p.id, &p.voters, r, began, a.quorumTrip(p))
+	pace := instance.PaceOf(a.Chain, a.AttestationWait, p.id)
+	if !p.voters.Leaderless {
+		return leaders.RoundEnd(pace, &p.voters, r, began, a.quorumTrip(p))
+	}
+	return agreement.RoundEnd(a.Chain, pace, &p.voters, r, began, a.quorumTrip(p))
 }
 
 func (a *adversary) due(p *plot) time.Time {

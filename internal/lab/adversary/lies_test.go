@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -243,7 +244,7 @@ var splitSymptoms = map[string]func(*network, *wire.Consensus) bool{
 	"wrong_target": func(n *network, m *wire.Consensus) bool { return m.Type == qbft.Propose && !n.hasRightTarget(m) },
 	"withhold":     func(_ *network, m *wire.Consensus) bool { return m.Type == qbft.Decided },
 	"round_spam": func(n *network, m *wire.Consensus) bool {
-		voters := engine.Voters(n.keys.Cluster, m.Instance)
+		voters := agreement.Voters(n.keys.Cluster, m.Instance)
 		return m.Type == qbft.Propose && m.Round > 1 && !voters.Free(m.Reports) && !voters.Bound(m.Reports, qbft.DigestOf(m.Value))
 	},
 }

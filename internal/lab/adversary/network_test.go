@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -201,7 +202,7 @@ func (n *network) submit(o *node, s duty.Signed) {
 // leader returns who leads a round of a slot's instances.
 func (n *network) leader(s duty.Slot, r qbft.Round) cluster.OperatorID {
 	committee := n.keys.Cluster.Committees()[0]
-	voters := engine.Voters(n.keys.Cluster, wire.Instance{Committee: committee.ID, Slot: s})
+	voters := agreement.Voters(n.keys.Cluster, wire.Instance{Committee: committee.ID, Slot: s})
 	return committee.Members[voters.Leader(r)]
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -82,7 +83,7 @@ func (p *plot) proposed(r qbft.Round) *value {
 func (a *adversary) newPlot(id wire.Instance) *plot {
 	committee := a.Cluster.Committee(id.Committee)
 	p := &plot{
-		id: id, born: a.slot, committee: committee, voters: engine.Voters(a.Cluster, id),
+		id: id, born: a.slot, committee: committee, voters: agreement.Voters(a.Cluster, id),
 		self: qbft.Member(committee.Position(a.Self)), keys: make([]ed25519.PrivateKey, len(committee.Members)), done: map[move]bool{},
 	}
 	for _, place := range a.gangRandom(id, "marks").Perm(len(committee.Members)) {

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/agreement"
+	"github.com/splitkey/splitkey/internal/core/blockbody"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
@@ -144,7 +146,7 @@ func (d *Driver) perform(action engine.Action) {
 		}
 	case engine.Fetch:
 		d.fetch(a.Query)
-	case engine.CheckSum:
+	case agreement.CheckSum:
 		d.checkSum(a)
 	case engine.ReadClocks:
 		d.readClocks()
@@ -163,7 +165,7 @@ func (d *Driver) perform(action engine.Action) {
 		d.combines.pushAs(priorityOf(a.Duty, a.Alone), a)
 	case engine.Grind:
 		d.grinds.pushAs(priorityOf(a.Duty, false), a)
-	case engine.ParseBody:
+	case blockbody.ParseBody:
 		d.blockBodies.push(a)
 	case engine.Submit:
 		d.takeBackCombine(a.Duty)

@@ -3,6 +3,7 @@ package driver
 import (
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/core/blockbody"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -24,7 +25,7 @@ type queues struct {
 	writes        *queue[write]
 	combines      *queue[engine.Combine]
 	grinds        *queue[engine.Grind]
-	blockBodies   *queue[engine.ParseBody]
+	blockBodies   *queue[blockbody.ParseBody]
 	reseats       *queue[struct{}]
 	submits       outbox[duty.Signed]
 	auths         outbox[duty.Signed] // apart, since a builder may be slow, and no duty waits for it
@@ -113,7 +114,7 @@ func (d *Driver) takeBackCombine(finished duty.Duty) {
 	}
 }
 
-func (d *Driver) parseBody(jobs []engine.ParseBody) (done func()) {
+func (d *Driver) parseBody(jobs []blockbody.ParseBody) (done func()) {
 	parsed := jobs[0].Run()
 	return func() { d.step(parsed) }
 }

@@ -1,10 +1,10 @@
-package engine
+package agreement
 
 import (
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/qbft"
-	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -13,8 +13,8 @@ import (
 // When the timer expires, the leader has had its chance, and consensus asks for the next round and its leader.
 // The timer starts afresh for each new phase: when a round gets underway, and when its leader has proposed.
 type roundTimer struct {
-	*instance
-	before    *instance // of the task whose signature this one needed, or nil
+	*instance.Instance
+	before    *instance.Instance // of the task whose signature this one needed, or nil
 	voters    *qbft.Committee
 	consensus *qbft.Instance // only read
 
@@ -29,11 +29,11 @@ type roundTimer struct {
 func (r *roundTimer) start(phase qbft.Phase) {
 	onlyProposed := phase.Proposed && r.phase == qbft.Phase{Round: phase.Round, Underway: true}
 	if !onlyProposed {
-		r.roundStart = r.now.Wall
+		r.roundStart = r.Now.Wall
 	}
 	r.entered |= 1 << phase.Round
 	r.phase = phase
-	r.phaseStart = r.now.Wall
+	r.phaseStart = r.Now.Wall
 }
 
 // turnIn counts the leaders up to a round's that may be faulty, for all we know.
@@ -49,7 +49,7 @@ func (r *roundTimer) turnIn(round qbft.Round) (turn int) {
 
 // budget returns the instance's budget, by the round trips that have been measured so far.
 func (r *roundTimer) budget() budget {
-	return budgetOf(r.chain, r.pace, r.voters, r.quorumTrip())
+	return budgetOf(r.Chain, r.Pace, r.voters, r.QuorumTrip())
 }
 
 // expiry returns when the timer expires.
@@ -70,7 +70,7 @@ func (r *roundTimer) usualExpiry(b budget) time.Time {
 	end := b.proposalEnd(r.turnIn(round), r.phaseStart)
 	switch {
 	case round == qbft.MaxRound:
-		return r.pace.due
+		return r.Pace.Due
 	case !r.phase.Underway:
 		return end // to ask for the round again
 	case r.phase.Proposed:
@@ -79,7 +79,7 @@ func (r *roundTimer) usualExpiry(b budget) time.Time {
 		return r.phaseStart
 	case r.consensus.Progress().Proposed:
 		// We wait for f+1 votes, or for a check. That takes longer than the proposal alone, and keeps to the same share.
-		return later(end, b.votesEnd(r.turnIn(round), r.roundStart, r.roundStart))
+		return instance.Later(end, b.votesEnd(r.turnIn(round), r.roundStart, r.roundStart))
 	case r.leaderSeemsDead():
 		return r.phaseStart.Add(end.Sub(r.phaseStart) / 2)
 	}
@@ -92,15 +92,15 @@ func (r *roundTimer) firstRoundExpiry(b budget) time.Time {
 	switch {
 	case r.consensus.Contested():
 		if r.contested.IsZero() {
-			r.contested = r.now.Wall
+			r.contested = r.Now.Wall
 		}
 		if b.trip == 0 {
 			// The links may be slower than the budget's hop, and the last votes just behind the quorum's.
 			// Members that left at once would pass over different leaders, and lose a round before they meet.
-			return later(b.splitEnd(r.phaseStart), r.contested.Add(b.grace))
+			return instance.Later(b.splitEnd(r.phaseStart), r.contested.Add(b.grace))
 		}
 		return b.splitEnd(r.phaseStart)
-	case r.alive().size() < r.voters.Quorum():
+	case r.alive().Size() < r.voters.Quorum():
 		// The healthy members make a quorum, and we have not heard one.
 		// So the links are slow, and a later round would fare no better.
 		return b.firstRoundEnd(r.phaseStart).Add(b.shortestRound())
@@ -109,50 +109,22 @@ func (r *roundTimer) firstRoundExpiry(b budget) time.Time {
 }
 
 // alive returns the members that have given a sign of life in this task, ourselves too.
-func (r *roundTimer) alive() placeSet { return r.heard.with(r.committee.Position(r.self)) }
+func (r *roundTimer) alive() instance.Places { return r.Heard.With(r.OwnPlace()) }
 
 // leaderSeemsDead reports whether the leader has given no sign of life in this duty, or has left out its first vote.
 func (r *roundTimer) leaderSeemsDead() bool {
 	leader := r.voters.Leader(r.phase.Round)
 	alive := r.alive()
 	if r.before != nil {
-		alive |= r.before.heard // a member that sent its selection is alive too
+		alive |= r.before.Heard // a member that sent its selection is alive too
 	}
-	return !alive.has(int(leader)) || r.consensus.Absent(leader)
+	return !alive.Has(int(leader)) || r.consensus.Absent(leader)
 }
 
-// pace is the time that an instance has.
-type pace struct {
-	opens time.Time
-	ready time.Time // by when every healthy member should have its value
-	due   time.Time
-}
-
-func paceOf(cfg Config, id wire.Instance) pace {
-	opens, due := cfg.Chain.Window(id.Kind, id.Slot)
-	if id.Kind == duty.KindPayloadAttestation {
-		opens = cfg.Chain.BlobsDue(id.Slot) // no round can have failed before a member that lacks something may vote
-	}
-	wait := cfg.AttestationWait
-	switch length := due.Sub(opens); {
-	case opens.After(cfg.Chain.Start(id.Slot)):
-		wait = length / 8 // for a selection
-	case length < cfg.Chain.DeadlineIn(id.Slot):
-		wait = length / 2 // for a block to be built
-	}
-	return pace{opens, opens.Add(wait), due}
-}
-
-// RoundEnd returns when an honest member's round timer expires, for a round that gets underway at from.
-// trip is that member's round trip to a quorum, or zero. For a round with no leader, RoundEnd takes it to be contested.
-func RoundEnd(
-	cfg Config, id wire.Instance, c *qbft.Committee, r qbft.Round, from time.Time, trip time.Duration,
-) time.Time {
-	if !c.Leaderless {
-		// Without a round trip, this is the shortest timer that any member can have.
-		return from.Add(proposalAllowance(paceOf(cfg, id), c, r, max(trip, 1), 2))
-	}
-	b := budgetOf(cfg.Chain, paceOf(cfg, id), c, trip)
+// RoundEnd returns when an honest member's timer expires, for a round of a leaderless kind that gets underway at from.
+// trip is that member's round trip to a quorum, or zero. The first round is taken to be contested.
+func RoundEnd(chain *duty.Chain, p instance.Pace, c *qbft.Committee, r qbft.Round, from time.Time, trip time.Duration) time.Time {
+	b := budgetOf(chain, p, c, trip)
 	if !c.Led(r) {
 		return b.splitEnd(from)
 	}

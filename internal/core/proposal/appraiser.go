@@ -1,4 +1,4 @@
-package engine
+package proposal
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -48,7 +49,7 @@ func (e outbidError) Error() string {
 
 // appraiser judges what the blocks of one proposal earn.
 type appraiser struct {
-	*instance
+	*instance.Instance
 	trusted duty.BuilderList
 	minBid  uint64           // in Gwei
 	offers  []*duty.Offer    // by the members' places
@@ -57,37 +58,37 @@ type appraiser struct {
 
 	gasTarget uint64
 
-	lastOffer time.Time // when the latest offer came
-	putOffFor placeSet  // the members for whose lone bids we have refused a block
+	lastOffer time.Time       // when the latest offer came
+	putOffFor instance.Places // the members for whose lone bids we have refused a block
 }
 
 // knowledge is all that can change an appraisal.
 type knowledge struct {
-	own      *duty.BidBlock // nil until our node has answered
-	offers   int            // how many have come
-	waitOver bool           // we wait for no more offers
-	awaited  bool           // a member that is alive has yet to tell its offer
-	heeded   placeSet       // the members for whose lone bids we would wait
-	leader   int            // the present leader's place
-	insisted bool           // it has had the time to pass, and has not
-	retried  bool           // the first round has failed
-	stuck    bool           // a quorum's worth of leaders have failed, or it is late. What we cannot check passes
-	late     bool           // lateTolerancePercent holds
+	own      *duty.BidBlock  // nil until our node has answered
+	offers   int             // how many have come
+	waitOver bool            // we wait for no more offers
+	awaited  bool            // a member that is alive has yet to tell its offer
+	heeded   instance.Places // the members for whose lone bids we would wait
+	leader   int             // the present leader's place
+	insisted bool            // it has had the time to pass, and has not
+	retried  bool            // the first round has failed
+	stuck    bool            // a quorum's worth of leaders have failed, or it is late. What we cannot check passes
+	late     bool            // lateTolerancePercent holds
 }
 
-func newAppraiser(in *instance, trusted duty.BuilderList, minBid uint64) *appraiser {
+func newAppraiser(in *instance.Instance, trusted duty.BuilderList, minBid uint64) *appraiser {
 	return &appraiser{
-		instance: in,
+		Instance: in,
 		trusted:  trusted,
 		minBid:   minBid,
-		offers:   make([]*duty.Offer, len(in.committee.Members)),
+		offers:   make([]*duty.Offer, len(in.Committee.Members)),
 		flaws:    map[string]error{},
 	}
 }
 
 // hearOffer keeps a member's first offer.
 func (p *appraiser) hearOffer(from cluster.OperatorID, offer duty.Offer) {
-	if place := p.committee.Position(from); p.offers[place] == nil {
+	if place := p.Committee.Position(from); p.offers[place] == nil {
 		p.offers[place] = &offer
 		p.known.offers++
 	}
@@ -100,8 +101,8 @@ func (p *appraiser) keepOwn(own *duty.BidBlock) {
 	}
 	p.known.own = own
 	offer := own.Offer(p.trusted)
-	p.hearOffer(p.self, offer)
-	p.broadcast(p.committee.Members, &wire.Offer{Instance: p.id, Offer: offer})
+	p.hearOffer(p.Self, offer)
+	p.Broadcast(p.Committee.Members, &wire.Offer{Instance: p.ID, Offer: offer})
 }
 
 // objection returns why we do not have a block at first hand, and whether waiting could change that.
@@ -118,7 +119,7 @@ func (p *appraiser) objection(outline *duty.BidOutline) (why error, passing bool
 	missing := len(p.offers) - p.known.offers
 	// Without a list of the builders, a bid has no flaw only if a trusted builder has signed it, or our node chose it.
 	paymentMayCount := flaw == nil && p.known.own.Staked == nil
-	switch f := p.committee.F(); {
+	switch f := p.Committee.F(); {
 	case !paymentMayCount && !proposed.SelfBuilt && proposed.Gwei < p.minBid:
 		return errors.New("the bid reaches the pool's least bid only with a payment that does not count"), false
 	case better > f:
@@ -138,7 +139,7 @@ func (p *appraiser) objection(outline *duty.BidOutline) (why error, passing bool
 // insistsOnGasTarget reports whether we can afford to. An honest node may take a bid that is off the target, and one step
 // of the gas limit is not worth a block. So the objection costs the first round at most, and never bars the only good block.
 func (p *appraiser) insistsOnGasTarget() bool {
-	return !p.known.retried && !p.known.stuck && p.betterOffers(p.known.own.Offer(p.trusted)) <= p.committee.F()
+	return !p.known.retried && !p.known.stuck && p.betterOffers(p.known.own.Offer(p.trusted)) <= p.Committee.F()
 }
 
 // findsFlaw reports whether our node shows that the chain would refuse a block's bid.
@@ -154,7 +155,7 @@ func (p *appraiser) flawOf(outline *duty.BidOutline) error {
 	}
 	flaw, checked := p.flaws[string(outline.Bytes())]
 	if !checked {
-		flaw = outline.CheckBid(p.chain, own, p.trusted)
+		flaw = outline.CheckBid(p.Chain, own, p.trusted)
 		p.flaws[string(outline.Bytes())] = flaw
 	}
 	return flaw
@@ -174,7 +175,7 @@ func (p *appraiser) betterOffers(proposed duty.Offer) int {
 		tolerance = lateTolerancePercent
 	}
 	// If over f members report bids, no self-built block passes. Richer self-built blocks must not bar every bid too.
-	onlyBids := p.known.stuck && p.countOffers(func(o duty.Offer) bool { return !o.SelfBuilt }) > p.committee.F()
+	onlyBids := p.known.stuck && p.countOffers(func(o duty.Offer) bool { return !o.SelfBuilt }) > p.Committee.F()
 	return p.countOffers(func(o duty.Offer) bool {
 		if onlyBids && o.SelfBuilt {
 			return false
@@ -193,46 +194,46 @@ func (p *appraiser) countOffers(counts func(duty.Offer) bool) (count int) {
 }
 
 // offersDue returns by when every healthy member's offer should have come.
-func (a *agreement) offersDue() time.Time {
-	return a.othersBuilt().Add(proposalAllowance(a.pace, &a.voters, 1, a.quorumTrip(), 1))
+func (m *Machine) offersDue() time.Time {
+	return m.othersBuilt().Add(proposalAllowance(m.Pace, &m.Voters, 1, m.QuorumTrip(), 1))
 }
 
 // lateFrom returns the moment from which too little time is left to insist on a good block.
-func (a *agreement) lateFrom() time.Time {
-	built := a.othersBuilt()
-	return built.Add(a.pace.due.Sub(built) / 2)
+func (m *Machine) lateFrom() time.Time {
+	built := m.othersBuilt()
+	return built.Add(m.Pace.Due.Sub(built) / 2)
 }
 
 // appraise brings the appraiser's knowledge up to date.
-func (a *agreement) appraise() {
-	p := a.appraiser
-	if own, built := a.view.Own.(*duty.BidBlock); built {
+func (m *Machine) appraise() {
+	p := m.appraiser
+	if own, built := m.View.Own.(*duty.BidBlock); built {
 		p.keepOwn(own)
 	}
-	if p.known.offers != a.judgedWith.offers {
-		p.lastOffer = a.now.Wall
+	if p.known.offers != m.judgedWith.offers {
+		p.lastOffer = m.Now.Wall
 	}
-	a.followTurns()
-	p.known.awaited = a.awaitsOffers()
-	p.known.waitOver = p.known.waitOver || a.awaited(a.offersDue())
-	p.known.late = p.known.late || a.awaited(a.lateFrom())
-	p.known.retried = a.round() > 1
-	p.known.stuck = p.known.late || int(a.round()) > a.voters.Quorum()
+	m.followTurns()
+	p.known.awaited = m.awaitsOffers()
+	p.known.waitOver = p.known.waitOver || m.Awaited(m.offersDue())
+	p.known.late = p.known.late || m.Awaited(m.lateFrom())
+	p.known.retried = m.Round() > 1
+	p.known.stuck = p.known.late || int(m.Round()) > m.Voters.Quorum()
 }
 
 // objection is the appraiser's, for any value. Where the pool takes no bids, only a flaw in the bid's form counts.
-func (a *agreement) objection(value duty.Value) (why error, passing bool) {
+func (m *Machine) objection(value duty.Value) (why error, passing bool) {
 	outline, hasBid := value.(*duty.BidOutline)
 	if !hasBid {
 		return nil, false
 	}
-	if a.appraiser == nil {
-		return a.flawOfForm(outline), false
+	if m.appraiser == nil {
+		return m.flawOfForm(outline), false
 	}
-	return a.appraiser.objection(outline)
+	return m.appraiser.objection(outline)
 }
 
-func (a *agreement) flawOfForm(outline *duty.BidOutline) error {
-	own, _ := a.view.Own.(*duty.BidBlock)
-	return outline.CheckForm(a.chain, own)
+func (m *Machine) flawOfForm(outline *duty.BidOutline) error {
+	own, _ := m.View.Own.(*duty.BidBlock)
+	return outline.CheckForm(m.Chain, own)
 }

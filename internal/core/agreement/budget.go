@@ -1,8 +1,9 @@
-package engine
+package agreement
 
 import (
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -18,17 +19,17 @@ import (
 // The timers allow for the longest hop with which that fits, or for the measured hop if the links are slower.
 // A shorter measured hop would not do: Byzantine members can claim to be near, and then withhold their votes.
 type budget struct {
-	pace
+	instance.Pace
 	voters *qbft.Committee
 	trip   time.Duration // the round trip to a quorum, or zero if that has not been measured
 	hop    time.Duration // what the timers allow for
 	grace  time.Duration // for work that is no hop: a beacon node's answer, an fsync, a pairing
 }
 
-func budgetOf(chain *duty.Chain, p pace, voters *qbft.Committee, trip time.Duration) budget {
-	b := budget{pace: p, voters: voters, trip: trip, grace: chain.Span(duty.Grace)}
+func budgetOf(chain *duty.Chain, p instance.Pace, voters *qbft.Committee, trip time.Duration) budget {
+	b := budget{Pace: p, voters: voters, trip: trip, grace: chain.Span(duty.Grace)}
 	f := time.Duration(voters.F())
-	forHops := p.due.Sub(p.ready) - (f+2)*b.grace
+	forHops := p.Due.Sub(p.Ready) - (f+2)*b.grace
 	quarterHops := 4 + 13*f + 20 // the table above
 	b.hop = max(4*forHops/quarterHops, trip/2)
 	return b
@@ -36,14 +37,14 @@ func budgetOf(chain *duty.Chain, p pace, voters *qbft.Committee, trip time.Durat
 
 // shortestRound is the usual length of a round when the duty has opened as late as it may.
 func (b budget) shortestRound() time.Duration {
-	return b.due.Sub(b.ready) / time.Duration(b.voters.F()+2)
+	return b.Due.Sub(b.Ready) / time.Duration(b.voters.F()+2)
 }
 
 // usualRound is how long we wait for a leader from some moment on, if the worst case leaves time for that.
 // It is a quarter of the duty's time at most.
 func (b budget) usualRound(from time.Time) time.Duration {
-	portion := b.due.Sub(from) / time.Duration(b.voters.F()+2)
-	return min(max(portion, b.shortestRound()), b.due.Sub(b.opens)/4)
+	portion := b.Due.Sub(from) / time.Duration(b.voters.F()+2)
+	return min(max(portion, b.shortestRound()), b.Due.Sub(b.Opens)/4)
 }
 
 // finish is the time from an honest leader's round getting underway to the signature:
@@ -53,7 +54,7 @@ func (b budget) finish() time.Duration { return 4*b.hop + b.grace }
 // firstRoundEnd returns when we stop waiting for a first round that we began at from, and that is not contested.
 // That round cannot have failed before the last healthy member has voted.
 func (b budget) firstRoundEnd(from time.Time) time.Time {
-	return later(from, b.ready).Add(b.shortestRound() * 2 / 3)
+	return instance.Later(from, b.Ready).Add(b.shortestRound() * 2 / 3)
 }
 
 // splitEnd returns when we stop waiting for the last first votes, once a quorum has voted and the votes differ.
@@ -65,7 +66,7 @@ func (b budget) splitEnd(from time.Time) time.Time {
 	if b.trip > 0 {
 		wait = min(wait, b.trip)
 	}
-	return later(from, b.ready).Add(wait + b.grace)
+	return instance.Later(from, b.Ready).Add(wait + b.grace)
 }
 
 // share returns how long a round that got underway at from can last, and leave as much for each later faulty leader.
@@ -73,10 +74,10 @@ func (b budget) splitEnd(from time.Time) time.Time {
 func (b budget) share(turn int, from time.Time) time.Duration {
 	faultyLeft := b.voters.F() + 1 - turn
 	if faultyLeft <= 0 {
-		return b.due.Sub(from)
+		return b.Due.Sub(from)
 	}
 	roundChange := b.hop
-	return (b.due.Sub(from)-b.finish())/time.Duration(faultyLeft) - roundChange
+	return (b.Due.Sub(from)-b.finish())/time.Duration(faultyLeft) - roundChange
 }
 
 // proposalEnd returns when we stop waiting for the proposal of a round that got underway at from.
@@ -94,7 +95,7 @@ func (b budget) proposalEnd(turn int, from time.Time) time.Time {
 func (b budget) votesEnd(turn int, underway, proposed time.Time) time.Time {
 	wanted := proposed.Add(max(2*b.hop+b.grace, b.usualRound(proposed)))
 	least := b.hop*9/4 + b.grace
-	return earlier(wanted, underway.Add(max(least, b.share(turn, underway))))
+	return instance.Earlier(wanted, underway.Add(max(least, b.share(turn, underway))))
 }
 
 // reportWait returns how long a leader that has a quorum of reports can wait for more, without losing its round.
@@ -104,24 +105,10 @@ func (b budget) votesEnd(turn int, underway, proposed time.Time) time.Time {
 // A leader that may have to fall back needs a hop more, in which the members behind the fallback follow the others.
 func (b budget) reportWait(turn int, from time.Time, fallsBack bool) time.Duration {
 	spare := b.votesEnd(turn, from, from).Sub(from) - 2*b.hop - b.grace
-	spare = min(spare, b.due.Sub(from)-b.finish())
+	spare = min(spare, b.Due.Sub(from)-b.finish())
 	if fallsBack {
 		spare -= b.hop
 	}
-	firstReportsDue := b.ready.Add(2*b.hop + b.grace)
+	firstReportsDue := b.Ready.Add(2*b.hop + b.grace)
 	return min(max(spare, firstReportsDue.Sub(from)), b.shortestRound()/3)
-}
-
-func earlier(a, b time.Time) time.Time {
-	if b.Before(a) {
-		return b
-	}
-	return a
-}
-
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
 }

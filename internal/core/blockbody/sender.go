@@ -1,4 +1,4 @@
-package engine
+package blockbody
 
 import (
 	"cmp"
@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -21,19 +21,17 @@ const (
 // zeros is what every padding is cut from.
 var zeros [wire.MaxPiece]byte
 
-// bodySender sends our own block body, and before it the padding that warms the links while our node builds.
+// sender sends our own block body, and before it the padding that warms the links while our node builds.
 //
 // A block body that is not large goes to every member at once, because the members wait for it before they vote.
 // A large block body could fill our uplink for seconds, so each stream paces it.
 //
 // One whole copy is worth more than many parts. So the member that has most comes first.
 // Each window goes by its own member's receipts. So a member that answers slowly, or not at all, holds no other up.
-type bodySender struct {
-	*instance
-	blockBody []byte // nil while we only pad
-	outline   qbft.Digest
-	paced     progress // from when our speed is measured
-	wentAhead bool
+type sender struct {
+	*instance.Instance
+	blockBody []byte    // nil while we only pad
+	paced     progress  // from when our speed is measured
 	streams   []*stream // to each other member
 	padded    int       // bytes
 	carried   int       // the bytes of all pieces and paddings that have receipts
@@ -45,10 +43,10 @@ type progress struct {
 	lacking int // the bytes that all members together had yet to give receipts for
 }
 
-func newBodySender(in *instance) *bodySender {
-	b := &bodySender{instance: in}
-	for _, id := range inTurn(in.committee, in.id, len(in.committee.Members)) {
-		if id != in.self {
+func newSender(in *instance.Instance) *sender {
+	b := &sender{Instance: in}
+	for _, id := range instance.InTurn(in.Committee, in.ID, len(in.Committee.Members)) {
+		if id != in.Self {
 			b.streams = append(b.streams, &stream{to: id, window: leastWindow, unheard: map[uint32]sentPiece{}})
 		}
 	}
@@ -56,11 +54,11 @@ func newBodySender(in *instance) *bodySender {
 }
 
 // take ends the padding, and has sendUntil send a value's block body.
-func (b *bodySender) take(value duty.Outlined) {
+func (b *sender) take(value duty.Outlined) {
 	if b.blockBody != nil {
 		return
 	}
-	b.blockBody, b.outline = value.Bytes(), qbft.DigestOf(value.Outline().Bytes())
+	b.blockBody = value.Bytes()
 
 	// If the padding has filled the uplink, warm windows would share it out evenly. The f nearest members must come first.
 	warm := slices.DeleteFunc(slices.Clone(b.streams), func(s *stream) bool { return s.emptyTrip == 0 })
@@ -72,15 +70,15 @@ func (b *bodySender) take(value duty.Outlined) {
 			queues++
 		}
 	}
-	if queues > b.committee.F() { // f members can feign one
-		for _, s := range warm[min(len(warm), b.committee.F()):] {
+	if queues > b.Committee.F() { // f members can feign one
+		for _, s := range warm[min(len(warm), b.Committee.F()):] {
 			s.window = min(s.window, leastWindow)
 		}
 	}
 }
 
 // lacking returns how many bytes have yet to get receipts, for so many members to hold the block body.
-func (b *bodySender) lacking(holders int) (bytes int) {
+func (b *sender) lacking(holders int) (bytes int) {
 	furthestFirst := func(s, other *stream) int { return other.received - s.received }
 	for _, s := range slices.SortedFunc(slices.Values(b.streams), furthestFirst)[:holders] {
 		bytes += len(b.blockBody) - s.received
@@ -93,35 +91,35 @@ func (b *bodySender) lacking(holders int) (bytes int) {
 //
 // f members can give receipts for pieces that they have not read. Their streams then seem to have room, which hides
 // the limit. So once f+1 streams are full, the windows alone are not believed.
-func (b *bodySender) reachesBy(holders int, moment time.Time) bool {
-	left := moment.Sub(b.now.Wall)
+func (b *sender) reachesBy(holders int, moment time.Time) bool {
+	left := moment.Sub(b.Now.Wall)
 	if float64(b.lacking(holders)) <= b.speed()*left.Seconds() {
 		return true
 	}
 	forWindows, forCopies := b.timeForWindows(holders), b.timeForCopies(holders)
-	limitHidden := forCopies == 0 && b.fullStreams() > b.committee.F()
+	limitHidden := forCopies == 0 && b.fullStreams() > b.Committee.F()
 	return forWindows > 0 && !limitHidden && max(forWindows, forCopies) <= left
 }
 
 // speed returns how many bytes a second have got receipts since f members have held the block body, or 0 until then.
 // Those f may have read none of it.
-func (b *bodySender) speed() float64 {
+func (b *sender) speed() float64 {
 	if b.paced.at.IsZero() {
 		return 0
 	}
-	return float64(b.paced.lacking-b.lacking(len(b.streams))) / max(queueTarget, b.now.Wall.Sub(b.paced.at)).Seconds()
+	return float64(b.paced.lacking-b.lacking(len(b.streams))) / max(queueTarget, b.Now.Wall.Sub(b.paced.at)).Seconds()
 }
 
 // timeForWindows returns how long our windows need until so many members hold the block body, or 0 unless 2f have answered.
 // So f members that feign a slow link cannot make f copies seem slow.
-func (b *bodySender) timeForWindows(holders int) time.Duration {
+func (b *sender) timeForWindows(holders int) time.Duration {
 	var times []time.Duration
 	for _, s := range b.streams {
 		if s.emptyTrip > 0 {
 			times = append(times, s.timeFor(len(b.blockBody)-s.received))
 		}
 	}
-	if len(times) < 2*b.committee.F() {
+	if len(times) < 2*b.Committee.F() {
 		return 0
 	}
 	slices.Sort(times)
@@ -129,14 +127,14 @@ func (b *bodySender) timeForWindows(holders int) time.Duration {
 }
 
 // pad opens the windows, ours and those of TCP.
-func (b *bodySender) pad() {
+func (b *sender) pad() {
 	for _, s := range b.streams {
 		b.padStream(s)
 	}
 }
 
 // padStream sends the padding that is due. A member that does not answer the first padding gets no other.
-func (b *bodySender) padStream(s *stream) {
+func (b *sender) padStream(s *stream) {
 	if s.paddings == 0 {
 		b.sendPadding(s, firstPiece)
 	}
@@ -147,7 +145,7 @@ func (b *bodySender) padStream(s *stream) {
 
 // wantsPadding reports whether a link that has answered may get more. A far one has a limit of its own:
 // the near links would use up all padding before it had answered twice.
-func (b *bodySender) wantsPadding(s *stream) bool {
+func (b *sender) wantsPadding(s *stream) bool {
 	if s.emptyTrip >= farLink {
 		return s.padded < mostFarPadding && !s.clogged
 	}
@@ -155,15 +153,15 @@ func (b *bodySender) wantsPadding(s *stream) bool {
 }
 
 // mayGoOn reports whether a stream's next piece may leave now.
-func (b *bodySender) mayGoOn(s *stream) bool {
+func (b *sender) mayGoOn(s *stream) bool {
 	if s.pieceSize() == 0 {
 		return false
 	}
-	return b.reached(s.next.Add(-pacingGrain)) || b.awaited(s.next)
+	return b.Reached(s.next.Add(-pacingGrain)) || b.Awaited(s.next)
 }
 
 // holders returns how many other members have given receipts for all of the block body.
-func (b *bodySender) holders() (count int) {
+func (b *sender) holders() (count int) {
 	for _, s := range b.streams {
 		if b.blockBody != nil && s.received == len(b.blockBody) {
 			count++
@@ -173,7 +171,7 @@ func (b *bodySender) holders() (count int) {
 }
 
 // sendUntil sends what may be sent now, unless so many other members hold the block body.
-func (b *bodySender) sendUntil(holders int) {
+func (b *sender) sendUntil(holders int) {
 	if b.holders() >= holders {
 		return
 	}
@@ -183,7 +181,7 @@ func (b *bodySender) sendUntil(holders int) {
 		}
 	}
 	for _, s := range b.streams {
-		for len(b.blockBody) <= largeBody && s.sent < len(b.blockBody) {
+		for len(b.blockBody) <= Large && s.sent < len(b.blockBody) {
 			b.sendPiece(s, leastWindow) // each round trip of a cold link then brings a piece at least
 		}
 		for s.sent < len(b.blockBody) && b.mayGoOn(s) {
@@ -193,7 +191,7 @@ func (b *bodySender) sendUntil(holders int) {
 }
 
 // sendAhead is sendUntil for a large block body that we have not proposed. It serves only the members that answer padding.
-func (b *bodySender) sendAhead(holders int) {
+func (b *sender) sendAhead(holders int) {
 	if b.holders() >= holders {
 		return
 	}
@@ -207,62 +205,53 @@ func (b *bodySender) sendAhead(holders int) {
 	}
 }
 
-// goAheadIfLate tells the members to wait no longer for a large block body, as soon as that can count for any.
-func (b *bodySender) goAheadIfLate(fellShort bool) {
-	// The way between two other members is hardly longer than one by way of us.
-	if !b.wentAhead && len(b.blockBody) > largeBody && (fellShort || b.awaited(b.earliestCall(2*b.farTrip()))) {
-		b.wentAhead = true
-		b.broadcast(b.committee.Members, &wire.GoAhead{Instance: b.id, Outline: b.outline})
-	}
-}
-
 // foremost reports whether a stream is among the f that have got furthest. With us, their members make f+1 holders.
 // The furthest unfinished stream always is, since a holder may be faulty.
-func (b *bodySender) foremost(s *stream) bool {
+func (b *sender) foremost(s *stream) bool {
 	ahead := 0
 	for _, other := range b.streams {
 		if other.received > s.received && other.received < len(b.blockBody) {
 			ahead++
 		}
 	}
-	return ahead < max(1, b.committee.F()-b.holders())
+	return ahead < max(1, b.Committee.F()-b.holders())
 }
 
-func (b *bodySender) sendPadding(s *stream, size int) {
+func (b *sender) sendPadding(s *stream, size int) {
 	index := uint32(wire.MaxPieces + s.paddings)
-	b.send(s.to, &wire.Padding{Instance: b.id, Index: index, Bytes: zeros[:size]})
-	s.noteSent(index, sentPiece{size, b.now.Wall, b.carried})
+	b.Send(s.to, &wire.Padding{Instance: b.ID, Index: index, Bytes: zeros[:size]})
+	s.noteSent(index, sentPiece{size, b.Now.Wall, b.carried})
 	s.paddings++
 	s.padded += size
 	b.padded += size
 }
 
-func (b *bodySender) sendPiece(s *stream, size int) {
+func (b *sender) sendPiece(s *stream, size int) {
 	left := len(b.blockBody) - s.sent
 	least := (left-1)/(wire.MaxPieces-s.pieces) + 1 // for the rest to fit in the pieces that remain
 	size = min(max(size, least), left)
 	index := uint32(s.pieces)
-	b.send(s.to, &wire.Piece{Instance: b.id, BodySize: uint32(len(b.blockBody)), Index: index, Bytes: b.blockBody[s.sent : s.sent+size]})
-	s.noteSent(index, sentPiece{size, b.now.Wall, b.carried})
+	b.Send(s.to, &wire.Piece{Instance: b.ID, BodySize: uint32(len(b.blockBody)), Index: index, Bytes: b.blockBody[s.sent : s.sent+size]})
+	s.noteSent(index, sentPiece{size, b.Now.Wall, b.carried})
 	s.pieces++
 	s.sent += size
 }
 
 // onReceipt takes a receipt that a member stamped at arrived, and fits that member's window.
-func (b *bodySender) onReceipt(from cluster.OperatorID, index uint32, arrived time.Time) {
+func (b *sender) onReceipt(from cluster.OperatorID, index uint32, arrived time.Time) {
 	for _, s := range b.streams {
 		piece, unheard := s.unheard[index]
 		if s.to != from || !unheard {
 			continue
 		}
 		b.carried += piece.size
-		waited := s.noteReceipt(index, arrived, b.now.Wall)
+		waited := s.noteReceipt(index, arrived, b.Now.Wall)
 		s.clogged = waited > mostJitter
 		s.fitWindow(piece.size, waited, b.foremost(s))
-		s.load.note(piece.size, waited, b.carried-piece.carried, b.now.Wall.Sub(piece.at))
+		s.load.note(piece.size, waited, b.carried-piece.carried, b.Now.Wall.Sub(piece.at))
 		if index < wire.MaxPieces && s.received == len(b.blockBody) {
-			if b.holders() == b.committee.F() {
-				b.paced = progress{b.now.Wall, b.lacking(len(b.streams))}
+			if b.holders() == b.Committee.F() {
+				b.paced = progress{b.Now.Wall, b.lacking(len(b.streams))}
 			}
 			b.handOn()
 		}
@@ -270,7 +259,7 @@ func (b *bodySender) onReceipt(from cluster.OperatorID, index uint32, arrived ti
 }
 
 // handOn gives the streams that come first, now that one has finished, the windows that their padding had opened.
-func (b *bodySender) handOn() {
+func (b *sender) handOn() {
 	for _, s := range b.streams {
 		if b.foremost(s) {
 			s.window, s.warmed = max(s.window, s.warmed), 0

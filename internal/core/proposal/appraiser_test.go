@@ -1,4 +1,4 @@
-package engine
+package proposal
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -40,7 +41,7 @@ func TestOnlyOffersOfOverFMembersBarABlock(t *testing.T) {
 			[]duty.Offer{self(40), self(40), bid(20), bid(100)}, stuck, bid(20), false},
 	} {
 		committee := &cluster.Committee{Members: []cluster.OperatorID{1, 2, 3, 4}}
-		p := newAppraiser(&instance{committee: committee}, "", 0)
+		p := newAppraiser(&instance.Instance{Committee: committee}, "", 0)
 		p.known = c.known
 		for place, offer := range c.offers {
 			p.hearOffer(committee.Members[place], offer)
@@ -63,7 +64,7 @@ func TestAStrangersPaymentNeverReachesTheLeastBid(t *testing.T) {
 		"lists no builders": blockWith(t, gloas.ExecutionPayloadBid{BuilderIndex: duty.SelfBuild}),
 		"has not answered":  nil,
 	} {
-		p := newAppraiser(&instance{stepper: &stepper{chain: chain}, committee: committee}, "", 100)
+		p := newAppraiser(&instance.Instance{Stepper: &instance.Stepper{Chain: chain}, Committee: committee}, "", 100)
 		p.known = knowledge{own: own, waitOver: true, stuck: true, late: true}
 		for _, member := range committee.Members {
 			p.hearOffer(member, duty.Offer{Gwei: 40, SelfBuilt: true})
@@ -81,7 +82,7 @@ func TestAMemberObjectsToABidThatOverFOffersOutbid(t *testing.T) {
 	outline := blockWith(t, gloas.ExecutionPayloadBid{Value: 40}).Outline().(*duty.BidOutline)
 
 	for secondOffer, objects := range map[uint64]bool{40: false, 100: true} {
-		p := newAppraiser(&instance{stepper: &stepper{chain: chain}, committee: committee}, "", 0)
+		p := newAppraiser(&instance.Instance{Stepper: &instance.Stepper{Chain: chain}, Committee: committee}, "", 0)
 		p.known = knowledge{waitOver: true, stuck: true, late: true}
 		for place, gwei := range []uint64{100, secondOffer, 40, 40} {
 			p.hearOffer(committee.Members[place], duty.Offer{Gwei: gwei})

@@ -1,8 +1,9 @@
-package engine
+package proposal
 
 import (
 	"errors"
 
+	"github.com/splitkey/splitkey/internal/core/heads"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -15,42 +16,42 @@ var errOtherParent = errors.New("the block's parent is not our node's head")
 
 // parentBasis is all that a block's parent is judged by, beside our own block.
 type parentBasis struct {
-	head    Head // our node's last head before the proposal's slot
-	lenient bool // f+1 leaders have failed, and a block that may be orphaned is better than none
+	head    heads.Head // our node's last head before the proposal's slot
+	lenient bool       // f+1 leaders have failed, and a block that may be orphaned is better than none
 }
 
-func (a *agreement) parentBasis() parentBasis {
-	return parentBasis{a.heads.before(a.id.Slot), int(a.round()) > a.voters.F()+1}
+func (m *Machine) parentBasis() parentBasis {
+	return parentBasis{m.heads.Before(m.ID.Slot), int(m.Round()) > m.Voters.F()+1}
 }
 
 // doubtsParent reports whether a value is a block whose parent is not our node's head.
 // A node may skip a late block on purpose, so the parent of our own block always passes.
-func (a *agreement) doubtsParent(value duty.Value) bool {
+func (m *Machine) doubtsParent(value duty.Value) bool {
 	parent, isBlock := parentOf(value)
 	if !isBlock {
 		return false
 	}
-	basis := a.parentBasis()
-	own, built := parentOf(a.view.Own)
-	return !basis.lenient && basis.head != (Head{}) && parent != basis.head.Root && (!built || parent != own)
+	basis := m.parentBasis()
+	own, built := parentOf(m.View.Own)
+	return !basis.lenient && basis.head != (heads.Head{}) && parent != basis.head.Root && (!built || parent != own)
 }
 
 // leaderLags reports whether the present proposal's parent is older than our node's head, or on another branch,
 // and our own block shows that there is a better one.
 // A parent that our node has not named may be newer than its head, if a slot lies between. We then stay for f+1 votes.
-func (a *agreement) leaderLags() bool {
-	if a.view.Own == nil || a.consensus.Phase().Proposed || !a.doubtsParent(a.proposedOutline()) {
+func (m *Machine) leaderLags() bool {
+	if m.View.Own == nil || m.Consensus.Phase().Proposed || !m.doubtsParent(m.proposedOutline()) {
 		return false
 	}
-	parent, _ := parentOf(a.proposedOutline())
-	return a.heads.index(parent) >= 0 || a.parentBasis().head.Slot+1 == a.id.Slot
+	parent, _ := parentOf(m.proposedOutline())
+	return m.heads.HasHad(parent) || m.parentBasis().head.Slot+1 == m.ID.Slot
 }
 
 // reviewParents has the blocks judged again, if the basis for their parents has changed.
-func (a *agreement) reviewParents() {
-	if basis := a.parentBasis(); basis != a.parentsJudgedBy {
-		a.parentsJudgedBy = basis
-		a.rejudge()
+func (m *Machine) reviewParents() {
+	if basis := m.parentBasis(); basis != m.parentsJudgedBy {
+		m.parentsJudgedBy = basis
+		m.Rejudge()
 	}
 }
 

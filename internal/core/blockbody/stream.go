@@ -1,10 +1,11 @@
-package engine
+package blockbody
 
 import (
 	"math"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
@@ -94,7 +95,7 @@ func (s *stream) noteSent(index uint32, piece sentPiece) {
 		spread = s.emptyTrip
 	}
 	if s.window > 4*leastWindow {
-		s.next = later(s.next, piece.at.Add(-pacingGrain)).Add(spread * time.Duration(piece.size) / time.Duration(s.window))
+		s.next = instance.Later(s.next, piece.at.Add(-pacingGrain)).Add(spread * time.Duration(piece.size) / time.Duration(s.window))
 	}
 }
 

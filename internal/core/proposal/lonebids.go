@@ -1,9 +1,10 @@
-package engine
+package proposal
 
 import (
 	"errors"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -25,13 +26,13 @@ var errLoneBid = errors.New("a member that has yet to lead was offered far more 
 
 // awaitsOffers reports whether a member that seems alive has yet to tell its offer.
 // Once half of the time had gone before we asked our own node, no offer is worth that wait.
-func (a *agreement) awaitsOffers() bool {
-	if asked := a.proposalTimer.asked; a.pace.due.Sub(asked) <= asked.Sub(a.pace.opens) {
+func (m *Machine) awaitsOffers() bool {
+	if asked := m.timer.asked; m.Pace.Due.Sub(asked) <= asked.Sub(m.Pace.Opens) {
 		return false
 	}
-	alive := a.heardInSlot()
-	for place, offer := range a.appraiser.offers {
-		if offer == nil && alive.has(place) && !a.distrusts(a.committee.Members[place]) {
+	alive := m.heardInSlot()
+	for place, offer := range m.appraiser.offers {
+		if offer == nil && alive.Has(place) && !m.distrusts(m.Committee.Members[place]) {
 			return true
 		}
 	}
@@ -41,71 +42,71 @@ func (a *agreement) awaitsOffers() bool {
 // buildersAnswered returns by when the nodes that ask builders have answered, or should have. It is zero if none does.
 // A builder has 500 ms, and the node gets a quarter of the proposal's time: 750 ms on Ethereum.
 // It gets a round trip less, since a far committee needs that time to get past a faulty leader.
-func (a *agreement) buildersAnswered() time.Time {
-	if a.appraiser == nil {
+func (m *Machine) buildersAnswered() time.Time {
+	if m.appraiser == nil {
 		return time.Time{}
 	}
-	asked := a.proposalTimer.asked
-	latest := asked.Add(a.pace.due.Sub(asked)/4 - a.farTrip())
-	if a.awaitsOffers() {
+	asked := m.timer.asked
+	latest := asked.Add(m.Pace.Due.Sub(asked)/4 - m.FarTrip())
+	if m.awaitsOffers() {
 		return latest
 	}
-	return earlier(a.appraiser.lastOffer.Add(-a.farTrip()/2), latest)
+	return instance.Earlier(m.appraiser.lastOffer.Add(-m.FarTrip()/2), latest)
 }
 
 // followTurns notes who leads, and whose lone bids we would still wait for: theirs whose first turn is not over.
 // All the rounds up to that turn must fit into a quarter of the time, or a faulty leader could then lose the block.
-func (a *agreement) followTurns() {
-	known := &a.appraiser.known
-	known.leader, known.heeded = int(a.voters.Leader(a.round())), 0
-	spare := a.pace.due.Sub(a.proposalTimer.asked) / 4
+func (m *Machine) followTurns() {
+	known := &m.appraiser.known
+	known.leader, known.heeded = int(m.Voters.Leader(m.Round())), 0
+	spare := m.Pace.Due.Sub(m.timer.asked) / 4
 	lastRound := 0
-	if trip := a.farTrip(); trip > 0 && a.othersBuilt().Before(a.pace.due.Add(-2*spare)) {
-		lastRound = min(len(a.committee.Members), 1+int(spare/trip))
+	if trip := m.FarTrip(); trip > 0 && m.othersBuilt().Before(m.Pace.Due.Add(-2*spare)) {
+		lastRound = min(len(m.Committee.Members), 1+int(spare/trip))
 	}
-	for round := a.round(); int(round) <= lastRound; round++ {
-		place := int(a.voters.Leader(round))
-		if member := a.committee.Members[place]; !a.distrusts(member) && !a.stillHolds(a.boastedIn[member]) {
-			known.heeded = known.heeded.with(place)
+	for round := m.Round(); int(round) <= lastRound; round++ {
+		place := int(m.Voters.Leader(round))
+		if member := m.Committee.Members[place]; !m.distrusts(member) && !m.stillHolds(m.history.boastedIn[member]) {
+			known.heeded = known.heeded.With(place)
 		}
 	}
-	due, proposed := a.passDue()
-	known.insisted = proposed && !a.leads() && a.reached(due)
+	due, proposed := m.passDue()
+	known.insisted = proposed && !m.leads() && m.Reached(due)
 }
 
 // passDue returns by when the present leader has passed, if it has heard of a lone bid that we have heard of.
-func (a *agreement) passDue() (_ time.Time, proposed bool) {
-	timer := &a.proposalTimer
-	proposed = timer.round == a.round() && !timer.proposed.IsZero()
-	return later(timer.proposed, a.appraiser.lastOffer).Add(a.farTrip() + proposalMargin(a.pace)), proposed
+func (m *Machine) passDue() (_ time.Time, proposed bool) {
+	timer := &m.timer
+	proposed = timer.round == m.Round() && !timer.proposed.IsZero()
+	return instance.Later(timer.proposed, m.appraiser.lastOffer).Add(m.FarTrip() + proposalMargin(m.Pace)), proposed
 }
 
 // leaderPassed reports whether the present leader has left its round by choice, and not for a timeout.
 // Liars could end such a round anyway, since their round changes and the leader's make f+1.
-func (a *agreement) leaderPassed() bool {
-	progress := a.consensus.Progress()
-	if a.appraiser == nil || !progress.Resigned || progress.Prepared {
+func (m *Machine) leaderPassed() bool {
+	progress := m.Consensus.Progress()
+	if m.appraiser == nil || !progress.Resigned || progress.Prepared {
 		return false
 	}
-	due, proposed := a.passDue()
-	return proposed && !a.reached(due)
+	due, proposed := m.passDue()
+	return proposed && !m.Reached(due)
 }
 
 // waitsForLoneBid reports whether we refuse a block for the sake of a member that has yet to show a far better bid.
 func (p *appraiser) waitsForLoneBid(proposed duty.Offer) (waits bool) {
 	// The block may be the only honest one that can pass. So we let it go only if a quorum's own would pass too.
-	f := p.committee.F()
+	f := p.Committee.F()
 	if p.known.late || p.known.insisted || p.countOffers(func(o duty.Offer) bool { return p.betterOffers(o) <= f }) <= 2*f {
 		return false
 	}
 	for place, offer := range p.offers {
-		if offer == nil || !p.known.heeded.has(place) {
+		if offer == nil || !p.known.heeded.Has(place) {
 			continue
 		}
 		// We may count less of the leader's bid than it does, if our node has not listed the builders.
 		ownBid := place == p.known.leader && !proposed.SelfBuilt && p.known.own.Staked == nil
 		if !ownBid && p.dwarfs(*offer, proposed) {
-			p.putOffFor = p.putOffFor.with(place)
+			p.putOffFor = p.putOffFor.With(place)
 			waits = true
 		}
 	}
@@ -125,39 +126,40 @@ func (p *appraiser) dwarfs(offer, block duty.Offer) bool {
 }
 
 // noteBoasts remembers each member for whose lone bid we put a block off, and whose turn then brought nothing like it.
-func (p *appraiser) noteBoasts(decided duty.Offer) {
+func (p *appraiser) noteBoasts(decided duty.Offer, h *History) {
 	for place, offer := range p.offers {
-		hasLed := !p.known.heeded.has(place) || place == p.known.leader
-		if p.putOffFor.has(place) && hasLed && p.dwarfs(*offer, decided) {
-			p.boastedIn[p.committee.Members[place]] = p.id.Slot
+		hasLed := !p.known.heeded.Has(place) || place == p.known.leader
+		if p.putOffFor.Has(place) && hasLed && p.dwarfs(*offer, decided) {
+			h.boastedIn[p.Committee.Members[place]] = p.ID.Slot
 		}
 	}
 }
 
 // reviewBids learns from a decided block, once: whose offer was false, and whether our own node gets builders' bids.
-func (e *Engine) reviewBids(t *task) {
-	if !t.query.Builder || t.own == nil || e.reviewedIn == t.id.Slot {
+func (m *Machine) reviewBids(value duty.Value) {
+	h, own := m.history, m.View.Own
+	if !m.View.Builder || own == nil || h.reviewedIn == m.ID.Slot {
 		return
 	}
-	e.reviewedIn = t.id.Slot
+	h.reviewedIn = m.ID.Slot
 	var builders, poor bool // the decided block is a builder's, and ours was nothing like it
-	switch decided := t.value.(type) {
+	switch decided := value.(type) {
 	case duty.BlockOutline:
-		_, ownIsBlinded := t.own.(*duty.BlindedBlock)
+		_, ownIsBlinded := own.(*duty.BlindedBlock)
 		builders, poor = decided.Blinded, !ownIsBlinded
 	case *duty.BidOutline:
-		p := t.agreement.appraiser
+		p := m.appraiser
 		if p == nil || p.known.own == nil {
 			return
 		}
 		offer := p.offerOf(decided)
-		p.noteBoasts(offer)
+		p.noteBoasts(offer, h)
 		builders, poor = !offer.SelfBuilt, offer.Outbids(duty.Offer{Gwei: p.known.own.Offer(p.trusted).Gwei}, loneBidPercent)
 	}
 	switch {
 	case builders && poor:
-		e.poorBlocks++
+		h.poorBlocks++
 	case builders:
-		e.poorBlocks = 0
+		h.poorBlocks = 0
 	}
 }

@@ -1,11 +1,10 @@
-package engine
+package instance
 
 import (
 	"cmp"
 	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -17,8 +16,8 @@ import (
 // In the sum of the two directions the clocks' difference cancels, and what is left is a round trip.
 // It includes the time that a frame waits for a busy engine. Only timers go by it, and safety needs no timer.
 
-// tripMeter measures the round trip to one peer.
-type tripMeter struct {
+// Meter measures the round trip to one peer.
+type Meter struct {
 	inward wire.Delay // of the peer's latest frame to us
 	// nearest is twice the shortest time that a frame of the peer has lately seemed to take, or zero if none has come.
 	nearest time.Duration
@@ -30,8 +29,8 @@ type tripMeter struct {
 	lastFrame time.Time // when the peer's latest frame came
 }
 
-// note takes a frame that the peer stamped at sent, and that has come now.
-func (m *tripMeter) note(frame wire.Frame, sent, now time.Time) {
+// Note takes a frame that the peer stamped at sent, and that has come now.
+func (m *Meter) Note(frame wire.Frame, sent, now time.Time) {
 	m.lastFrame = now
 	if _, isPiece := frame.(*wire.Piece); !isPiece { // a piece's time on the link is mostly that of its bytes
 		m.inward = wire.DelayOf(sent, now)
@@ -40,8 +39,8 @@ func (m *tripMeter) note(frame wire.Frame, sent, now time.Time) {
 	}
 }
 
-// closeLoop takes the peer's word on how long our frames seem to take.
-func (m *tripMeter) closeLoop(outward wire.Delay) {
+// CloseLoop takes the peer's word on how long our frames seem to take.
+func (m *Meter) CloseLoop(outward wire.Delay) {
 	trip, known := wire.RoundTrip(outward, m.inward)
 	if !known {
 		return
@@ -54,35 +53,17 @@ func (m *tripMeter) closeLoop(outward wire.Delay) {
 }
 
 // roundTrip returns the median of the latest round trips, or zero if there has been none.
-func (m *tripMeter) roundTrip() time.Duration {
+func (m *Meter) roundTrip() time.Duration {
 	sorted := m.trips
 	slices.Sort(sorted[:])
 	return sorted[1]
 }
 
-// measureRoundTrip takes what a peer's message says about our frames.
-func (e *Engine) measureRoundTrip(from *peer, m *wire.Consensus) {
-	committee := e.Cluster.Committee(m.Instance.Committee)
-	if committee != nil && len(m.Delays) == len(committee.Members) {
-		from.meter.closeLoop(m.Delays[committee.Position(e.Self)])
-	}
-}
+// Meters is a committee's meters, by the members' places. Our own place has nil.
+type Meters []*Meter
 
-// tripMeters is a committee's meters, by the members' places. Our own place has nil.
-type tripMeters []*tripMeter
-
-func (e *Engine) tripMetersOf(c *cluster.Committee) tripMeters {
-	meters := make(tripMeters, len(c.Members))
-	for place, id := range c.Members {
-		if p := e.peerByID[id]; p != nil {
-			meters[place] = &p.meter
-		}
-	}
-	return meters
-}
-
-// delays returns what we tell the committee about its members' frames.
-func (meters tripMeters) delays() []wire.Delay {
+// Delays returns what we tell the committee about its members' frames.
+func (meters Meters) Delays() []wire.Delay {
 	delays := make([]wire.Delay, len(meters))
 	for place, m := range meters {
 		if m != nil {
@@ -92,19 +73,19 @@ func (meters tripMeters) delays() []wire.Delay {
 	return delays
 }
 
-// quorumTrip returns the round trip within which a quorum of the committee answers us, ourselves included.
+// QuorumTrip returns the round trip within which a quorum of the committee answers us, ourselves included.
 // It is zero until a quorum has been measured.
 //
 // A member can lie about its own round trip. But f members cannot raise the result above an honest member's round trip,
 // and cannot lower it under that of the (f+1)th nearest honest member.
-func (in *instance) quorumTrip() time.Duration {
+func (in *Instance) QuorumTrip() time.Duration {
 	trips := make([]time.Duration, 1, 16) // the first is our own
-	for _, m := range in.meters {
+	for _, m := range in.Meters {
 		if m != nil && m.measured {
 			trips = append(trips, m.roundTrip())
 		}
 	}
-	quorum := in.committee.Threshold()
+	quorum := in.Committee.Threshold()
 	if len(trips) < quorum {
 		return 0
 	}
@@ -113,33 +94,33 @@ func (in *instance) quorumTrip() time.Duration {
 }
 
 // distance returns about the round trip with no queue. Until one is measured, it takes the peer's clock to be right.
-func (m *tripMeter) distance() time.Duration {
+func (m *Meter) distance() time.Duration {
 	if !m.measured {
 		return m.nearest
 	}
 	return slices.Min(m.trips[:])
 }
 
-// clockLag returns about how far a member's clock is behind ours. Until its round trip is measured, a quorum's stands in.
-func (in *instance) clockLag(m *tripMeter) time.Duration {
+// ClockLag returns about how far a member's clock is behind ours. Until its round trip is measured, a quorum's stands in.
+func (in *Instance) ClockLag(m *Meter) time.Duration {
 	switch {
 	case m == nil || m.nearest == 0:
 		return 0
 	case m.measured:
 		return (m.nearest - m.distance()) / 2
 	}
-	return (m.nearest - cmp.Or(in.quorumTrip(), m.nearest)) / 2
+	return (m.nearest - cmp.Or(in.QuorumTrip(), m.nearest)) / 2
 }
 
-// longestTrip returns the longest of the latest round trips. With none, it takes the peer's clock to be right.
-func (m *tripMeter) longestTrip() time.Duration {
+// LongestTrip returns the longest of the latest round trips. With none, it takes the peer's clock to be right.
+func (m *Meter) LongestTrip() time.Duration {
 	seeming, _ := wire.RoundTrip(m.inward, m.inward)
 	return cmp.Or(slices.Max(m.trips[:]), seeming)
 }
 
-// span returns the distance of the farthest member. A liar can raise it, so it only decides whether to spend work for time.
-func (in *instance) span() (trip time.Duration) {
-	for _, m := range in.meters {
+// Span returns the distance of the farthest member. A liar can raise it, so it only decides whether to spend work for time.
+func (in *Instance) Span() (trip time.Duration) {
+	for _, m := range in.Meters {
 		if m != nil {
 			trip = max(trip, m.distance())
 		}
@@ -147,5 +128,31 @@ func (in *instance) span() (trip time.Duration) {
 	return trip
 }
 
-// isFar reports whether the committee's hops count for more than the work that a wait would save.
-func (in *instance) isFar() bool { return in.span() >= in.chain.Span(duty.Grace) }
+// IsFar reports whether the committee's hops count for more than the work that a wait would save.
+func (in *Instance) IsFar() bool { return in.Span() >= in.Chain.Span(duty.Grace) }
+
+// FarTrip returns the round trip to the farthest member, whom a quorum needs if the near ones are the faulty ones.
+// It also differs less between the members than quorumTrip does. Slow liars can only double that.
+func (in *Instance) FarTrip() (trip time.Duration) {
+	for _, m := range in.Meters {
+		if m != nil && m.measured {
+			trip = max(trip, m.roundTrip())
+		}
+	}
+	return min(trip, 2*in.QuorumTrip())
+}
+
+// TripTo returns the round trip to a leader, or to a quorum if that is longer.
+// Near liars can make a round get underway here while the leader has yet to hear the reports that it needs.
+func (in *Instance) TripTo(place int) time.Duration {
+	if in.Meters[place] == nil {
+		return in.QuorumTrip()
+	}
+	return max(in.QuorumTrip(), min(in.Meters[place].roundTrip(), in.FarTrip()))
+}
+
+// NearestWay returns the shortest time that a frame of the peer has lately seemed to take.
+func (m *Meter) NearestWay() time.Duration { return m.nearest / 2 }
+
+// SilentSince reports whether no frame of the peer has come from a moment on.
+func (m *Meter) SilentSince(moment time.Time) bool { return m.lastFrame.Before(moment) }

@@ -1,4 +1,4 @@
-package engine
+package agreement
 
 import (
 	"errors"
@@ -21,7 +21,7 @@ type CheckSum struct {
 	Sum   duty.Sum
 	Limit time.Duration
 
-	id    wire.Instance
+	ID    wire.Instance
 	value duty.Value
 }
 
@@ -31,8 +31,8 @@ type SumChecked struct {
 	Err error
 }
 
-func (CheckSum) isAction()  {}
-func (SumChecked) isEvent() {}
+func (CheckSum) IsAction()  {}
+func (SumChecked) IsEvent() {}
 
 // sumCheck is how far the check of a sum has got.
 type sumCheck uint8
@@ -44,72 +44,85 @@ const (
 	sumUnchecked // our node could not help in time
 )
 
-// sums reports whether the agreement is on an aggregate or a contribution.
-func (a *agreement) sums() bool {
-	_, sums := a.id.Kind.SumsUp()
-	return sums
+// Sum is the consensus on an aggregate or a contribution.
+type Sum struct {
+	leaderless
+	checks map[duty.Value]sumCheck
 }
 
-// judgeSum is Verdict for a sum that fits our view.
-func (a *agreement) judgeSum(value duty.Value) qbft.Verdict {
-	if value == a.view.Own {
+// NewSum joins that consensus.
+func NewSum(terms Terms) *Sum {
+	s := new(Sum)
+	s.join(terms, s)
+	s.nameSilent()
+	return s
+}
+
+// KeepTime implements Rules.
+func (s *Sum) KeepTime() {
+	s.checkProposedSum()
+	s.leaderless.KeepTime()
+}
+
+// Verdict implements qbft.Judge.
+func (s *Sum) Verdict(encoded []byte) qbft.Verdict {
+	value, err := s.Check(encoded)
+	if err != nil {
+		return s.Withhold(qbft.Invalid, err)
+	}
+	if value == s.View.Own {
 		return qbft.FirstHand
 	}
-	switch a.sumChecks[value] {
+	switch s.checks[value] {
 	case sumTrue, sumUnchecked:
 		return qbft.FirstHand
 	case sumFalse:
-		a.misfit = duty.ErrFalseSum
-		return qbft.Invalid
+		return s.Withhold(qbft.Invalid, duty.ErrFalseSum)
 	}
 	return qbft.Checking
 }
 
 // checkProposedSum has the present leader's sum verified, unless we could vote for it without that.
-func (a *agreement) checkProposedSum() {
-	proposal := a.consensus.Proposal()
-	if !a.sums() || proposal == nil || a.consensus.Phase().Proposed || a.consensus.Progress().Hopeless {
+func (s *Sum) checkProposedSum() {
+	proposal := s.Consensus.Proposal()
+	if proposal == nil || s.Consensus.Phase().Proposed || s.Consensus.Progress().Hopeless {
 		return
 	}
-	value, _ := a.parse(proposal)
+	value := s.ValueOf(proposal)
 	sum, parsed := duty.SumOf(value)
-	if _, asked := a.sumChecks[value]; asked || !parsed {
+	if _, asked := s.checks[value]; asked || !parsed {
 		return
 	}
-	if a.sumChecks == nil {
-		a.sumChecks = map[duty.Value]sumCheck{}
+	if s.checks == nil {
+		s.checks = map[duty.Value]sumCheck{}
 	}
-	a.sumChecks[value] = sumAsked
-	a.do(CheckSum{Sum: sum, Limit: a.timer.budget().shortestRound() / 2, id: a.id, value: value})
+	s.checks[value] = sumAsked
+	s.Do(CheckSum{Sum: sum, Limit: s.timer.budget().shortestRound() / 2, ID: s.ID, value: value})
 }
 
-func (e *Engine) onSumChecked(answer SumChecked) {
-	if !e.working() || !e.may(toWork) {
-		return
-	}
-	t := e.slot.taskByID[answer.id]
-	if t == nil || t.agreement == nil || t.agreement.sumChecks == nil {
-		return
-	}
+// HearCheck takes the answer to a CheckSum, and reports whether we have asked for any.
+func (s *Sum) HearCheck(answer SumChecked) (asked bool) {
 	switch {
+	case s.checks == nil:
+		return false
 	case answer.Err == nil:
-		t.agreement.sumChecks[answer.value] = sumTrue
+		s.checks[answer.value] = sumTrue
 	case errors.Is(answer.Err, duty.ErrFalseSum):
-		t.agreement.sumChecks[answer.value] = sumFalse
+		s.checks[answer.value] = sumFalse
 	default:
-		t.agreement.sumChecks[answer.value] = sumUnchecked
-		e.counters.BeaconErrors++
+		s.checks[answer.value] = sumUnchecked
+		s.Counters.BeaconErrors++
 	}
-	t.agreement.relay(t.agreement.consensus.Rejudge())
-	e.advance(t)
+	s.Relay(s.Consensus.Rejudge())
+	return true
 }
 
-// chooseSum is Choose for a sum. One that f+1 members have needs no check.
+// Choose implements qbft.Judge. A sum that f+1 members have needs no check.
 // But if we have passed a sum unchecked, the votes that prove it may be only ours and the liars'.
-func (a *agreement) chooseSum(own []byte, candidates []qbft.Candidate) []byte {
+func (s *Sum) Choose(own []byte, candidates []qbft.Candidate) []byte {
 	for _, c := range candidates {
-		value, _ := a.parse(c.Value)
-		if c.Proven && (own == nil || a.sumChecks[value] != sumUnchecked) {
+		value := s.ValueOf(c.Value)
+		if c.Proven && (own == nil || s.checks[value] != sumUnchecked) {
 			return c.Value
 		}
 	}
@@ -118,17 +131,17 @@ func (a *agreement) chooseSum(own []byte, candidates []qbft.Candidate) []byte {
 
 // nameSilent tells consensus of the members that have sent nothing in this slot, not even for the vote that a sum is of.
 // A sum has only the slot's end, and clocks that differ shorten that. It may have no time for a dead leader's round.
-func (a *agreement) nameSilent() {
+func (s *Sum) nameSilent() {
 	var silent []qbft.Member
-	for place, meter := range a.meters {
-		if meter != nil && meter.lastFrame.Before(a.chain.Start(a.id.Slot)) {
+	for place, meter := range s.Meters {
+		if meter != nil && meter.SilentSince(s.Chain.Start(s.ID.Slot)) {
 			silent = append(silent, qbft.Member(place))
 		}
 	}
-	if len(silent) > a.voters.F() {
+	if len(silent) > s.Voters.F() {
 		return // we were the one that was absent
 	}
 	for _, member := range silent {
-		a.consensus.NoteSilent(member)
+		s.Consensus.NoteSilent(member)
 	}
 }

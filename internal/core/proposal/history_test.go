@@ -1,24 +1,24 @@
-package engine
+package proposal
 
 import (
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/heads"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 func TestARefusalCountsOnlyIfTheNodeDoesNotImportAfterAll(t *testing.T) {
 	const slot, author = 5, 2
 	root := duty.Root{1}
-	refuse := func(k duty.Kind, s duty.Slot) func(*Engine) {
-		return func(e *Engine) { e.onRefused(duty.Duty{Kind: k, Slot: s}) }
+	refuse := func(k duty.Kind, s duty.Slot) func(*History) {
+		return func(h *History) { h.HearRefusal(duty.Duty{Kind: k, Slot: s}) }
 	}
-	head := func(s duty.Slot) func(*Engine) {
-		return func(e *Engine) { e.head = Head{Slot: s}; e.judgeLastBlock() }
+	head := func(s duty.Slot) func(*History) {
+		return func(h *History) { h.heads.Hear(heads.Head{Slot: s}); h.JudgeLastBlock() }
 	}
-	payload := func(e *Engine) { e.onPayloadStatus(PayloadStatus{Block: root, Present: true}) }
+	payload := func(h *History) { h.heads.HearPayload(root, true); h.JudgeLastBlock() }
 	block, envelope := refuse(duty.KindProposal, slot), refuse(duty.KindEnvelope, slot)
-	type steps []func(*Engine)
+	type steps []func(*History)
 	for name, c := range map[string]struct {
 		steps  steps
 		blamed bool
@@ -31,13 +31,12 @@ func TestARefusalCountsOnlyIfTheNodeDoesNotImportAfterAll(t *testing.T) {
 		"the node had the payload":    {steps{head(slot), payload, envelope}, false},
 		"the payload comes later":     {steps{head(slot), envelope, payload}, false},
 	} {
-		e := &Engine{lastBlock: &signedBlock{slot: slot, root: root, author: author}}
-		e.Chain = &duty.Chain{SlotsPerEpoch: 8}
-		e.refusedIn = map[cluster.OperatorID]duty.Slot{}
+		h := NewHistory(heads.NewLog(&duty.Chain{SlotsPerEpoch: 8}))
+		h.lastBlock = &signedBlock{slot: slot, root: root, author: author}
 		for _, step := range c.steps {
-			step(e)
+			step(h)
 		}
-		if _, blamed := e.refusedIn[author]; blamed != c.blamed {
+		if _, blamed := h.refusedIn[author]; blamed != c.blamed {
 			t.Errorf("%s: blamed is %v", name, blamed)
 		}
 	}

@@ -1,4 +1,4 @@
-package engine
+package proposal
 
 import (
 	"testing"
@@ -6,6 +6,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/gloas"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -26,7 +27,7 @@ func TestAMemberObjectsToABidThatStraysFromTheGasTarget(t *testing.T) {
 	} {
 		own := blockWith(t, gloas.ExecutionPayloadBid{BuilderIndex: duty.SelfBuild, GasLimit: c.own})
 		outline := blockWith(t, gloas.ExecutionPayloadBid{Value: 40, GasLimit: c.proposed}).Outline().(*duty.BidOutline)
-		p := newAppraiser(&instance{stepper: &stepper{chain: chain}, committee: committee}, "", 0)
+		p := newAppraiser(&instance.Instance{Stepper: &instance.Stepper{Chain: chain}, Committee: committee}, "", 0)
 		p.gasTarget = target
 		p.known = knowledge{own: own, waitOver: true, stuck: c.stuck}
 		p.flaws[string(outline.Bytes())] = nil // the chain would take the bid
