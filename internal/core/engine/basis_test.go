@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -67,7 +68,7 @@ func TestAForkThatIsLearntBetweenTwoPartialsMakesNoLiar(t *testing.T) {
 		switch a := action.(type) {
 		case engine.Caught:
 			t.Errorf("operator %d says that operator %d has lied", m.Self, a.Peer)
-		case engine.Combine:
+		case signing.Combine:
 			checked = checked || a.Duty.Slot == s
 		}
 		return g.serve(m, action)

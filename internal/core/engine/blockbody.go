@@ -17,8 +17,8 @@ func (e *Engine) onParsedBody(parsed blockbody.ParsedBody) {
 		return
 	}
 	for _, d := range t.Duties {
-		if set := t.partialSets[d.Validator]; lacked && set != nil && set.isComplete() {
-			e.useSignature(t, set)
+		if signed, whole := t.signing.Signature(d.Validator); lacked && whole {
+			e.useSignature(t, signed)
 		}
 	}
 	e.advance(t)

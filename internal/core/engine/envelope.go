@@ -37,11 +37,12 @@ func (e *Engine) publishEnvelope(t *task) {
 		return
 	}
 	d := t.Duties[0]
-	set := t.partialSets[d.Validator]
+	signed, whole := t.signing.Signature(d.Validator)
 	nodeHasBlock := t.before.done(d.Validator) || e.heads.Latest().Root == t.before.Message.Root()
-	if set == nil || !set.isComplete() || !nodeHasBlock {
+	if !whole || !nodeHasBlock {
 		return
 	}
 	t.value = block.Envelope()
-	e.step.Do(Submit{set.signed(t.value)})
+	signed.Value = t.value
+	e.step.Do(Submit{signed})
 }

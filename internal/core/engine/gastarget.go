@@ -60,8 +60,7 @@ func (e *Engine) followGasTarget(t *task, theirs duty.Message) (honest bool) {
 		return theirs == d.OnlyMessage(e.Chain, e.proposerConfigOf(d))
 	}
 	t.Message = unscheduled
-	t.early, t.unplanned, t.collector.waiting = nil, nil, nil
-	clear(t.partialSets)
+	t.signing.Restart()
 	e.requestPartials(t)
 	return true
 }

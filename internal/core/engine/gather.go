@@ -65,7 +65,7 @@ func (t *task) willSign() bool {
 
 // willSubmit reports whether a task is a vote of which we have yet to collect a signature.
 func (t *task) willSubmit() bool {
-	if !t.ID.Kind.WaitsForHead() || t.collector == nil {
+	if !t.ID.Kind.WaitsForHead() || !t.signing.Collects() {
 		return false
 	}
 	return slices.ContainsFunc(t.Duties, func(d duty.Duty) bool { return !t.done(d.Validator) })

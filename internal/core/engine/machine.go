@@ -108,7 +108,6 @@ func (CheckSigningLimit) IsEvent() {}
 func (Duties) IsEvent()            {}
 func (Fetched) IsEvent()           {}
 func (Signed) IsEvent()            {}
-func (Combined) IsEvent()          {}
 func (Reseat) IsEvent()            {}
 func (Reconfigure) IsEvent()       {}
 func (Vouch) IsEvent()             {}
@@ -149,7 +148,6 @@ func (ReadClocks) IsAction()  {}
 func (SavePlans) IsAction()   {}
 func (LimitAnswer) IsAction() {}
 func (Sign) IsAction()        {}
-func (Combine) IsAction()     {}
 func (Submit) IsAction()      {}
 func (Subscribe) IsAction()   {}
 func (Settled) IsAction()     {}

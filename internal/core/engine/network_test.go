@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -147,7 +148,7 @@ func (n *network) instance(s duty.Slot) wire.Instance {
 }
 
 func (n *network) collectors(s duty.Slot) []cluster.OperatorID {
-	return engine.Collectors(n.committee(), n.instance(s))
+	return signing.Collectors(n.committee(), n.instance(s))
 }
 
 func (n *network) leader(s duty.Slot, r qbft.Round) cluster.OperatorID {

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -130,14 +131,14 @@ func TestASuspectsPartialIsCheckedOnlyIfNoOtherComes(t *testing.T) {
 func TestJobsQueuedBehindALiarsFirstBadPartialAreHandedBackOnce(t *testing.T) {
 	n := newNetwork(t, 4)
 	v, root := n.keys.Cluster.Validator(0), duty.Root{7}
-	job := engine.Combine{Validator: v, Root: root, Trusted: []tbls.Partial{{X: 1, Point: tbls.Point{0x40}}}}
+	job := signing.Combine{Validator: v, Root: root, Trusted: []tbls.Partial{{X: 1, Point: tbls.Point{0x40}}}}
 	for x := 2; x <= 4; x++ {
 		share := n.keys.Secrets[v.Operators[x-1]].Shares[v.GenerationID()]
 		job.Trusted = append(job.Trusted, tbls.Partial{X: x, Point: share.SignPartial(tbls.Hash(root[:]))})
 	}
 	again := job
 	again.Again = true
-	for i, got := range new(engine.Combiner).Run([]engine.Combine{job, job, again}) {
+	for i, got := range new(signing.Combiner).Run([]signing.Combine{job, job, again}) {
 		if handedBack := i == 1; got.HandedBack != handedBack || (got.Signature == nil) != handedBack {
 			t.Errorf("job %d came back as %+v", i, got)
 		}

@@ -46,8 +46,6 @@ const (
 	toSign = ownClockInSlot
 	// toAskSigner is for handing such requests to the signer. A node can fall out of sync in the middle of a slot.
 	toAskSigner = stillInSync
-	// toGiveLeafWord is for telling a peer which leaves we have not used. Our next start must close the word's slot.
-	toGiveLeafWord = slotOpen | slotBegun
 )
 
 // may reports whether the conditions of an act hold in the present slot.

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
@@ -92,7 +93,7 @@ func (p *process) Step(now engine.Instant, event engine.Event) []engine.Action {
 			return true
 		}
 		switch a := action.(type) {
-		case engine.Combine:
+		case signing.Combine:
 			n.pairings++
 		case engine.Notice:
 			p.member.notices += a.Text + "\n"

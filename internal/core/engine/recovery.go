@@ -19,9 +19,10 @@ func (e *Engine) obeyRecovery() {
 	}
 	if orders.Started && e.slot != nil {
 		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done
-		e.slot, e.hasEachLane = nil, false
+		e.slot = nil
+		e.words.Forget()
 		for _, p := range e.peers {
-			p.clock, p.leaves = peerClock{}, leafTalk{}
+			p.clock = peerClock{}
 		}
 	}
 	e.keepTime()

@@ -25,9 +25,14 @@ func (e *Engine) keepEarlyReveal(t *task) {
 	}
 	maps.DeleteFunc(e.reveals, func(kept turn, _ earlyReveal) bool { return kept.slot != t.ID.Slot+1 })
 	for _, d := range t.Duties {
-		if set := t.partialSets[d.Validator]; set != nil {
-			e.reveals[turn{d.Slot + 1, d.Validator}] = earlyReveal{set.signature, heard}
+		if !t.signing.Progress(d.Validator).Begun {
+			continue
 		}
+		reveal := earlyReveal{heard: heard}
+		if signed, whole := t.signing.Signature(d.Validator); whole {
+			reveal.signature = &signed.Signature
+		}
+		e.reveals[turn{d.Slot + 1, d.Validator}] = reveal
 	}
 }
 

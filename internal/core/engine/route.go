@@ -90,15 +90,12 @@ func (e *Engine) deliver(t *task, f taskFrame) (taken bool) {
 		}
 		t.agreement.Receive(f.from.id, frame.Message, f.sent)
 		t.takeDecision()
-	case *wire.Partials:
-		if t.Message == nil || len(t.partialSets) == 0 {
-			return false
+	case wire.SigningFrame:
+		partials, isBLS := frame.(*wire.Partials)
+		if isBLS && t.signing.HasBegun() && partials.Message != t.Message && e.followGasTarget(t, partials.Message) && partials.Message != t.Message {
+			return true
 		}
-		if t.scheme == (blsScheme{}) {
-			e.onPartials(t, f.from, frame)
-		}
-	case *wire.Coins, *wire.LeafPartials:
-		return e.deliverLeafFrame(t, f)
+		return t.signing.Receive(f.from.id, frame)
 	case *wire.Offer:
 		if t.agreement == nil || !e.may(toWork) {
 			return false

@@ -86,8 +86,8 @@ func (e *Engine) needed(d duty.Duty) (signature tbls.Signature, ok bool) {
 		return signature, true
 	}
 	if before := e.taskBefore(d); before != nil && before.done(d.Validator) {
-		signature = *before.partialSets[d.Validator].signature
-		ok = true
+		signed, _ := before.signing.Signature(d.Validator)
+		signature, ok = signed.Signature, true
 	} else if d.Kind == duty.KindAggregate {
 		signature, ok = e.proofs[turn{d.Slot, d.Validator}]
 	} else if early := e.reveals[turn{d.Slot, d.Validator}]; d.Kind == duty.KindProposal && early.signature != nil {

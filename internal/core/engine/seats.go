@@ -41,7 +41,6 @@ func (e *Engine) reseat() {
 	e.nextCluster = nil
 	e.meetPeers()
 	e.Guard.NoteSeats(e.Cluster)
-	e.dropRegistrations()
 	e.recovery.SetCluster(e.Cluster)
 	e.inbox.dropSenders(func(p *peer) bool { return e.peerByID[p.id] != p })
 	if e.slot != nil {
@@ -72,6 +71,14 @@ func (e *Engine) meetPeers() {
 			p.shared = append(p.shared, v)
 		}
 	}
+	e.desk.Reseat(e.Cluster, func(id cluster.OperatorID) bool { return e.peerByID[id] != nil })
+	e.words.Meet(func(yield func(cluster.OperatorID, []*cluster.Validator) bool) {
+		for _, p := range e.peers {
+			if !yield(p.id, p.shared) {
+				return
+			}
+		}
+	})
 }
 
 // measureRoundTrip takes what a peer's message says about our frames.

@@ -35,8 +35,7 @@ type slot struct {
 	signs   gathering
 	submits gathering
 
-	sightings    agreement.Sightings
-	lanesCounted bool // Engine.hasEachLane is up to date
+	sightings agreement.Sightings
 
 	tasks    []*task
 	taskByID map[wire.Instance]*task
@@ -91,6 +90,8 @@ func (e *Engine) nextSweep() time.Time {
 
 func (e *Engine) beginSlot(number duty.Slot) {
 	e.takeUpSettings(number)
+	e.desk.BeginSlot()
+	e.words.BeginSlot()
 	start := e.Chain.Start(number)
 	e.slot = &slot{
 		number:        number,

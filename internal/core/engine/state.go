@@ -43,7 +43,7 @@ func (e *Engine) State() State {
 		State:        e.recovery.State(),
 		PeersAheadMS: e.peersAhead.Milliseconds(),
 		StoreFailing: e.storeFailing,
-		HasEachLane:  e.hasEachLane,
+		HasEachLane:  e.words.HasEachLane(),
 		Counters:     e.step.Counters,
 		PoorBlocks:   e.history.PoorBlocks(),
 	}

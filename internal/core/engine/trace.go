@@ -1,20 +1,12 @@
 package engine
 
 import (
-	"errors"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/instance"
-	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
-
-// ErrBadShares says that good partials gave a false signature.
-var ErrBadShares = errors.New("the shares do not add up to the validator's key")
-
-// ErrNoCoin says that the signer was never asked for a leanXMSS partial.
-var ErrNoCoin = errors.New("too few members offered a leaf in time; one that has just started has none for a block")
 
 // DutyTrace is what became of a duty. The engine only notes these facts: none of them steers it.
 // Its times are from the start of the duty's slot, and zero for what never happened.
@@ -112,12 +104,8 @@ func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
 	if t.agreement != nil {
 		t.Trace.Round = uint8(t.agreement.Round())
 	}
-	if set := t.partialSets[d.Validator]; set != nil {
-		trace.Released = set.releasedAt
-		requested := !set.requestedAt.IsZero()
-		trace.Unsynced = requested && !set.released && (set.err == nil || errors.Is(set.err, slashing.ErrLate))
-		trace.Combined = set.combinedAt
-	}
+	progress := t.signing.Progress(d.Validator)
+	trace.Released, trace.Combined, trace.Unsynced = progress.Released, progress.Combined, progress.Unsynced
 	return trace
 }
 
@@ -140,19 +128,10 @@ func (e *Engine) failure(t *task, d duty.Duty) *Failure {
 	if answer := e.slot.fetches[e.fetchKeyOf(t)]; answer != nil {
 		f.Beacon = answer.err
 	}
-	set := t.partialSets[d.Validator]
-	if set == nil {
-		if t.own != nil {
-			f.Refusal = e.Guard.Allows(e.validatorOf(d), d.Slot, t.own.Message())
-		}
-		return f
-	}
-	f.Refusal = set.err
-	if _, hashBased := t.scheme.(*leafScheme); hashBased && set.err == nil && set.requestedAt.IsZero() {
-		f.Refusal = ErrNoCoin
-	}
-	if t.owesSignatures() {
-		f.Lacking = t.scheme.lacking(set)
+	if t.signing.Progress(d.Validator).Begun {
+		f.Lacking, f.Refusal = t.signing.Failure(d.Validator)
+	} else if t.own != nil {
+		f.Refusal = e.Guard.Allows(e.validatorOf(d), d.Slot, t.own.Message())
 	}
 	return f
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -127,7 +128,7 @@ func TestEachDutyEndsWithItsReasonAndCulprits(t *testing.T) {
 		},
 		"no time to check": func(r roles) (*member, string) {
 			r.kill(r.fourth.Self)
-			withhold[engine.Combine](r, r.collector)
+			withhold[signing.Combine](r, r.collector)
 			return r.collector, blames("too_late absent", r.fourth)
 		},
 		"a conflict": func(r roles) (*member, string) {

@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/qbft"
+	collecting "github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -94,7 +95,7 @@ func (a *adversary) newPlot(id wire.Instance) *plot {
 			p.accomplices = append(p.accomplices, qbft.Member(place))
 		default:
 			p.honest = append(p.honest, qbft.Member(place))
-			if slices.Contains(engine.Collectors(committee, id), member) {
+			if slices.Contains(collecting.Collectors(committee, id), member) {
 				p.collectors = append(p.collectors, qbft.Member(place))
 			}
 		}

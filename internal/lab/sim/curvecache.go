@@ -5,7 +5,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -13,7 +13,7 @@ import (
 type curveCache struct {
 	domains    *duty.Chain
 	digests    map[duty.Root]*tbls.Digest
-	combiner   *engine.Combiner
+	combiner   *signing.Combiner
 	genuine    map[tbls.Partial]partialOrigin // made by a signer
 	signatures map[subject]tbls.Signature     // verified
 }
@@ -31,7 +31,7 @@ type partialOrigin struct {
 }
 
 func newCurveCache(c *duty.Chain) curveCache {
-	return curveCache{c, map[duty.Root]*tbls.Digest{}, new(engine.Combiner), map[tbls.Partial]partialOrigin{}, map[subject]tbls.Signature{}}
+	return curveCache{c, map[duty.Root]*tbls.Digest{}, new(signing.Combiner), map[tbls.Partial]partialOrigin{}, map[subject]tbls.Signature{}}
 }
 
 func (a *curveCache) subjectOf(v duty.ValidatorIndex, m duty.Message) subject {
@@ -39,15 +39,15 @@ func (a *curveCache) subjectOf(v duty.ValidatorIndex, m duty.Message) subject {
 }
 
 // combine is a Combiner's work. Any threshold of genuine partials gives the same signature, so that is worked out once.
-func (a *curveCache) combine(job engine.Combine) engine.Combined {
+func (a *curveCache) combine(job signing.Combine) signing.Combined {
 	about := subject{job.Validator.Index, job.Root}
 	partials := slices.Concat(job.Trusted, job.Suspect)
 	doubtful := func(p tbls.Partial) bool { return a.genuine[p] != partialOrigin{about, job.Validator.Generation} }
 	signature, known := a.signatures[about]
 	if known && len(partials) >= job.Validator.Committee().Threshold() && !slices.ContainsFunc(partials, doubtful) {
-		return engine.Combined{Duty: job.Duty, Message: job.Message, Signature: &signature}
+		return signing.Combined{Duty: job.Duty, Message: job.Message, Signature: &signature}
 	}
-	result := a.combiner.Run([]engine.Combine{job})[0]
+	result := a.combiner.Run([]signing.Combine{job})[0]
 	if result.Signature != nil {
 		a.signatures[about] = *result.Signature
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -161,9 +162,9 @@ func (d *Driver) perform(action engine.Action) {
 			d.noteAgreement(one[0].Duty.Kind)
 			d.writes.pushAs(priorityOf(one[0].Duty, false), write{requests: one})
 		}
-	case engine.Combine:
+	case signing.Combine:
 		d.combines.pushAs(priorityOf(a.Duty, a.Alone), a)
-	case engine.Grind:
+	case signing.Grind:
 		d.grinds.pushAs(priorityOf(a.Duty, false), a)
 	case blockbody.ParseBody:
 		d.blockBodies.push(a)

@@ -7,7 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/vrf"
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
@@ -56,15 +56,15 @@ func (d *Driver) withReveal(q duty.Query) (_ duty.Query, err error) {
 	return q, nil
 }
 
-func (d *Driver) newGrinders() *queue[engine.Grind] {
-	workers := make([]worker[engine.Grind], max(1, d.platform.Cores()-1))
+func (d *Driver) newGrinders() *queue[signing.Grind] {
+	workers := make([]worker[signing.Grind], max(1, d.platform.Cores()-1))
 	for i := range workers {
 		workers[i] = d.grind
 	}
 	return newQueue(d.platform, 1, workers...)
 }
 
-func (d *Driver) grind(jobs []engine.Grind) (done func()) {
+func (d *Driver) grind(jobs []signing.Grind) (done func()) {
 	if !d.platform.Wall().Before(d.chain.DueAt(jobs[0].Duty)) {
 		return func() {}
 	}

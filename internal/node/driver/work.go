@@ -5,6 +5,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/blockbody"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -23,8 +24,8 @@ const signingBacklog = 128
 // queues holds the work that waits for its turn beside the loop.
 type queues struct {
 	writes        *queue[write]
-	combines      *queue[engine.Combine]
-	grinds        *queue[engine.Grind]
+	combines      *queue[signing.Combine]
+	grinds        *queue[signing.Grind]
 	blockBodies   *queue[blockbody.ParseBody]
 	reseats       *queue[struct{}]
 	submits       outbox[duty.Signed]
@@ -42,10 +43,10 @@ type write struct {
 }
 
 func (d *Driver) makeQueues() {
-	var combiners []worker[engine.Combine]
+	var combiners []worker[signing.Combine]
 	for range max(1, d.platform.Cores()-1) { // one core is left to the votes, on which the other members wait
 		combiner := d.cfg.Seams.Combiner()
-		combiners = append(combiners, func(jobs []engine.Combine) func() { return d.combine(combiner, jobs) })
+		combiners = append(combiners, func(jobs []signing.Combine) func() { return d.combine(combiner, jobs) })
 	}
 	d.queues = queues{
 		writes:        newQueue(d.platform, writeBatch, d.write),
@@ -98,9 +99,9 @@ func (d *Driver) write(writes []write) (done func()) {
 	}
 }
 
-func (d *Driver) combine(combiner Combiner, jobs []engine.Combine) (done func()) {
+func (d *Driver) combine(combiner Combiner, jobs []signing.Combine) (done func()) {
 	now := d.platform.Wall()
-	overdue := func(job engine.Combine) bool { return !now.Before(d.chain.DueAt(job.Duty)) }
+	overdue := func(job signing.Combine) bool { return !now.Before(d.chain.DueAt(job.Duty)) }
 	return stepAll(d, combiner.Run(slices.DeleteFunc(jobs, overdue)))
 }
 
@@ -109,7 +110,7 @@ func (d *Driver) combine(combiner Combiner, jobs []engine.Combine) (done func())
 func (d *Driver) takeBackCombine(finished duty.Duty) {
 	d.finished[finished] = true
 	if len(d.finished)*combineBatch >= d.combines.size() {
-		d.combines.drop(func(job engine.Combine) bool { return d.finished[job.Duty] })
+		d.combines.drop(func(job signing.Combine) bool { return d.finished[job.Duty] })
 		clear(d.finished)
 	}
 }

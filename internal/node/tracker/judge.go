@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/signing"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -65,9 +66,9 @@ func (e *entry) explain() (Reason, error) {
 		return OffPlan, nil
 	case errors.Is(f.Refusal, slashing.ErrStore):
 		return DiskFailed, f.Refusal
-	case errors.Is(f.Refusal, engine.ErrBadShares):
+	case errors.Is(f.Refusal, signing.ErrBadShares):
 		return BadShares, nil
-	case errors.Is(f.Refusal, engine.ErrNoCoin):
+	case errors.Is(f.Refusal, signing.ErrNoCoin):
 		return e.whyNoCoin(), f.Refusal
 	case errors.Is(f.Refusal, slashing.ErrNoLeaf):
 		return NoLeaf, f.Refusal
@@ -151,7 +152,7 @@ func (e *entry) alone() bool { return e.count(Absent) == len(e.Trace.Members)-1 
 // awaitedPartials reports whether the others had to send us their partials, and had the time to.
 // What our slashing rules have refused, theirs may have refused too.
 func (e *entry) awaitedPartials() bool {
-	if e.Failure != nil && errors.Is(e.Failure.Refusal, engine.ErrNoCoin) {
+	if e.Failure != nil && errors.Is(e.Failure.Refusal, signing.ErrNoCoin) {
 		return false // they may have had none either
 	}
 	return e.Trace.Collecting && e.Trace.Decided != 0 && e.Trace.Decided <= e.cutoff() && e.reason != Refused

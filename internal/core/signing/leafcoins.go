@@ -1,4 +1,4 @@
-package engine
+package signing
 
 import (
 	"maps"
@@ -32,12 +32,13 @@ const (
 
 // leafScheme is leanXMSS, signed by three of four.
 type leafScheme struct {
-	tosses   map[tossKey]*toss
-	heardOf  map[cluster.OperatorID][]duty.Root // the signing roots that each member has named
-	message  duty.Message                       // the last that we have voted for, or the decided one
-	root     duty.Root                          // its signing root
-	messages int                                // how many it has been
-	greeted  bool
+	*Machine
+	tosses    map[tossKey]*toss
+	heardOf   map[cluster.OperatorID][]duty.Root // the signing roots that each member has named
+	tossedFor duty.Message                       // the last that we have voted for, or the decided one
+	root      duty.Root                          // its signing root
+	messages  int                                // how many it has been
+	greeted   bool
 }
 
 type tossKey struct {
@@ -66,9 +67,18 @@ type leafState struct {
 	partials [txmss.Members]*wire.LeafPartial
 }
 
-func newLeafScheme() *leafScheme {
-	return &leafScheme{tosses: map[tossKey]*toss{}, heardOf: map[cluster.OperatorID][]duty.Root{}}
+func newLeafScheme(m *Machine) *leafScheme {
+	s := &leafScheme{Machine: m, tosses: map[tossKey]*toss{}, heardOf: map[cluster.OperatorID][]duty.Root{}}
+	if m.ID.Kind.Unhurried() {
+		m.desk.lanes = append(m.desk.lanes, s)
+	}
+	return s
 }
+
+// The scheme has no spare collector, and never waits for a last partial.
+func (*leafScheme) begin()    {}
+func (*leafScheme) refused()  {}
+func (*leafScheme) keepTime() {}
 
 func (s *leafScheme) tossOf(validator duty.ValidatorIndex, root duty.Root) *toss {
 	key := tossKey{validator, root}
@@ -88,35 +98,33 @@ func (t *toss) leaf(number uint32) *leafState {
 	return t.leaves[len(t.leaves)-1]
 }
 
-func (s *leafScheme) prepare(e *Engine, t *task) {
-	if t.ID.Kind == duty.KindProposal && !s.greeted && e.may(toBeginUnanswered) {
+func (s *leafScheme) prepare() (newMessage bool) {
+	if s.ID.Kind == duty.KindProposal && !s.greeted && s.task.MayBegin() {
 		// The proposal's timer passes over a leader that has been silent. Under BLS, the RANDAO reveal is the sign of life.
 		s.greeted = true
-		e.step.Broadcast(t.Committee.Members, &wire.Coins{Instance: t.ID})
+		s.Broadcast(s.Committee.Members, &wire.Coins{Instance: s.ID})
 	}
-	message := t.Message
+	message := s.Message
 	if message == nil && s.messages < mostEarlyTosses {
-		message = t.votedFor()
+		message = s.task.VotedFor()
 	}
-	if message == nil || e.waitsForLane(t) {
-		return
+	if message == nil || s.waitsForLane() {
+		return false
 	}
-	isNew := message != s.message
+	isNew := message != s.tossedFor
 	if isNew {
-		s.message, s.root = message, e.Chain.SigningRoot(message)
+		s.tossedFor, s.root = message, s.Chain.SigningRoot(message)
 		s.messages++
 	}
-	s.offer(e, t)
-	e.inbox.release(t.ID, func(f taskFrame) bool {
-		_, isCoins := f.frame.(*wire.Coins)
-		return isCoins && e.deliver(t, f)
+	s.offer()
+	s.task.DeliverHeld(func(frame wire.TaskFrame) bool {
+		_, isCoins := frame.(*wire.Coins)
+		return isCoins
 	})
-	for _, d := range t.Duties {
-		s.choose(e, t, d)
+	for _, d := range s.Duties {
+		s.choose(d)
 	}
-	if isNew && t.ID.Kind == duty.KindProposal && t.Message == nil {
-		e.advanceEnvelope(t)
-	}
+	return isNew
 }
 
 // prepared has the signing roots of the preparations that have got a whole signature, each with its proposal's slot.
@@ -140,67 +148,48 @@ func (p *prepared) note(d duty.Duty, root duty.Root) {
 	(*p)[tossKey{d.Validator, root}] = d.ProposalSlot
 }
 
-// votedFor returns the message that an undecided task has last voted for, or nil.
-func (t *task) votedFor() duty.Message {
-	if t.ID.Kind == duty.KindEnvelope && t.before != nil {
-		if outline, hasBid := t.before.votedValue().(*duty.BidOutline); hasBid && outline.SelfBuilt() {
-			return outline.Envelope()
-		}
-	} else if value := t.votedValue(); value != nil {
-		return value.Message()
-	}
-	return nil
-}
-
-func (t *task) votedValue() duty.Value {
-	if t.agreement == nil {
-		return nil
-	}
-	return t.agreement.LastVote()
-}
-
 // waitsForLane reports whether an earlier task of the slot has yet to take its leaf of the same lane, as when a proposer
 // has several builders. Both would choose the same leaf. All members make a slot's tasks in the same order.
-func (e *Engine) waitsForLane(t *task) bool {
-	if !t.ID.Kind.Unhurried() {
+func (s *leafScheme) waitsForLane() bool {
+	if !s.ID.Kind.Unhurried() {
 		return false
 	}
-	validator := t.Duties[0].Validator
-	isAhead := func(other *task) bool {
-		if other.ID.Kind != t.ID.Kind || len(other.Duties) == 0 || other.Duties[0].Validator != validator {
+	validator := s.Duties[0].Validator
+	isAhead := func(other *leafScheme) bool {
+		if other.ID.Kind != s.ID.Kind || len(other.Duties) == 0 || other.Duties[0].Validator != validator {
 			return false
 		}
-		set := other.partialSets[validator]
+		set := other.sets[validator]
 		return set == nil || set.answeredAt.IsZero() && set.err == nil
 	}
-	ahead := slices.ContainsFunc(e.slot.tasks[:max(0, slices.Index(e.slot.tasks, t))], isAhead)
-	return ahead && !e.step.Awaited(t.Pace.Due.Add(-t.Pace.Due.Sub(t.Pace.Opens)/4))
+	ahead := slices.ContainsFunc(s.desk.lanes[:max(0, slices.Index(s.desk.lanes, s))], isAhead)
+	return ahead && !s.Awaited(s.Pace.Due.Add(-s.Pace.Due.Sub(s.Pace.Opens)/4))
 }
 
 // offer sends our coin shares for the present message, for each validator that has sent none yet.
-func (s *leafScheme) offer(e *Engine, t *task) {
+func (s *leafScheme) offer() {
 	var shares []wire.CoinShare
-	for _, d := range t.Duties {
-		v, toss := e.validatorOf(d), s.tossOf(d.Validator, s.root)
+	for _, d := range s.Duties {
+		v, toss := s.desk.validatorOf(d), s.tossOf(d.Validator, s.root)
 		if toss.offered != nil {
 			continue
 		}
-		toss.offered, toss.err = e.Guard.Leaves(v, d.Slot, d.Kind, xmss.Pad(s.root), e.prepared.lacks(d, s.root))
+		toss.offered, toss.err = s.desk.guard.Leaves(v, d.Slot, d.Kind, xmss.Pad(s.root), s.desk.prepared.lacks(d, s.root))
 		for _, number := range toss.offered {
-			if share := e.ownCoinShare(v, s.root, toss.leaf(number)); share != nil {
+			if share := s.ownCoinShare(v, s.root, toss.leaf(number)); share != nil {
 				shares = append(shares, wire.CoinShare{Validator: d.Validator, Leaf: number, Share: xmss.Value(share)})
 			}
 		}
 	}
 	for chunk := range slices.Chunk(shares, wire.MaxItems) {
-		e.step.Broadcast(t.Committee.Members, &wire.Coins{Instance: t.ID, Root: s.root, Shares: chunk})
+		s.Broadcast(s.Committee.Members, &wire.Coins{Instance: s.ID, Root: s.root, Shares: chunk})
 	}
 }
 
-func (e *Engine) ownCoinShare(v *cluster.Validator, root duty.Root, leaf *leafState) []byte {
-	own := &leaf.coins[v.Izar.SeatOf(e.Self)]
+func (s *leafScheme) ownCoinShare(v *cluster.Validator, root duty.Root, leaf *leafState) []byte {
+	own := &leaf.coins[v.Izar.SeatOf(s.Self)]
 	if *own == nil {
-		*own = e.LeafKeys.CoinShare(v, leaf.number, xmss.Pad(root))
+		*own = s.desk.keys.CoinShare(v, leaf.number, xmss.Pad(root))
 	}
 	return *own
 }
@@ -214,22 +203,22 @@ func (s *leafScheme) admits(from cluster.OperatorID, root duty.Root) bool {
 }
 
 // dutyOf returns a validator's duty in a task. The generation is nil if it has none, or we lack its leanXMSS key.
-func (e *Engine) dutyOf(t *task, validator duty.ValidatorIndex) (duty.Duty, *cluster.Validator) {
-	for _, d := range t.Duties {
-		if d.Validator == validator && e.validatorOf(d).Izar != nil {
-			return d, e.validatorOf(d)
+func (s *leafScheme) dutyOf(validator duty.ValidatorIndex) (duty.Duty, *cluster.Validator) {
+	for _, d := range s.Duties {
+		if d.Validator == validator && s.desk.validatorOf(d).Izar != nil {
+			return d, s.desk.validatorOf(d)
 		}
 	}
 	return duty.Duty{}, nil
 }
 
 // hearCoins takes a member's coin shares. Only its first for each leaf counts, and for no more leaves than a member offers.
-func (s *leafScheme) hearCoins(e *Engine, t *task, from cluster.OperatorID, frame *wire.Coins) {
+func (s *leafScheme) hearCoins(from cluster.OperatorID, frame *wire.Coins) {
 	if len(frame.Shares) == 0 || !s.admits(from, frame.Root) {
 		return
 	}
 	for _, share := range frame.Shares {
-		d, v := e.dutyOf(t, share.Validator)
+		d, v := s.dutyOf(share.Validator)
 		if v == nil {
 			continue
 		}
@@ -240,9 +229,9 @@ func (s *leafScheme) hearCoins(e *Engine, t *task, from cluster.OperatorID, fram
 		toss.senders = toss.senders.With(int(seat))
 		if leaf := toss.leaf(share.Leaf); leaf.coins[seat] == nil {
 			leaf.coins[seat] = share.Share[:]
-			e.ownCoinShare(v, frame.Root, leaf)
+			s.ownCoinShare(v, frame.Root, leaf)
 			leaf.hasCoin = leaf.hasCoin || leaf.coins.HaveCoin()
-			s.collect(e, t, d, leaf, frame.Root)
+			s.collect(d, leaf, frame.Root)
 		}
 	}
 }
@@ -257,7 +246,7 @@ func (t *toss) count(counts func(*leafState) bool) (leaves int) {
 }
 
 // choose takes the newest of our leaves that has a coin, and has it ground.
-func (s *leafScheme) choose(e *Engine, t *task, d duty.Duty) {
+func (s *leafScheme) choose(d duty.Duty) {
 	toss := s.tossOf(d.Validator, s.root)
 	if toss.chosen != nil {
 		return
@@ -271,18 +260,18 @@ func (s *leafScheme) choose(e *Engine, t *task, d duty.Duty) {
 			continue
 		}
 		if toss.chooseFrom.IsZero() {
-			toss.chooseFrom = e.step.Now.Wall.Add(min(leafGraces*e.Chain.Span(duty.Grace), t.TimeLeft()/4))
+			toss.chooseFrom = s.Now.Wall.Add(min(leafGraces*s.Chain.Span(duty.Grace), s.TimeLeft()/4))
 		}
-		if !newerMayFollow || e.step.Awaited(toss.chooseFrom) {
+		if !newerMayFollow || s.Awaited(toss.chooseFrom) {
 			toss.chosen = leaf
-			e.grind(d, s.root, leaf)
+			s.grind(d, s.root, leaf)
 		}
 		return
 	}
 }
 
-func (s *leafScheme) request(t *task, set *partialSet, d duty.Duty) (_ slashing.SignRequest, ready bool) {
-	if s.message != t.Message {
+func (s *leafScheme) request(set *partialSet, d duty.Duty) (_ slashing.SignRequest, ready bool) {
+	if s.tossedFor != s.Message {
 		return slashing.SignRequest{}, false
 	}
 	toss := s.tossOf(d.Validator, s.root)
@@ -290,7 +279,7 @@ func (s *leafScheme) request(t *task, set *partialSet, d duty.Duty) (_ slashing.
 	if toss.chosen == nil || toss.chosen.opening == nil {
 		return slashing.SignRequest{}, false
 	}
-	return slashing.SignRequest{Duty: d, Message: t.Message, Opening: toss.chosen.opening}, true
+	return slashing.SignRequest{Duty: d, Message: s.Message, Opening: toss.chosen.opening}, true
 }
 
 // Grind is the work of finding a leaf's randomizer, and of reading its part of the table. It runs beside the loop.
@@ -306,7 +295,7 @@ type Grind struct {
 
 // Ground answers a Grind.
 type Ground struct {
-	job     Grind
+	Job     Grind
 	opening *slashing.Opening
 	err     error
 }
@@ -320,29 +309,26 @@ func (g Grind) Run() Ground {
 	return Ground{g, opening, err}
 }
 
-func (e *Engine) grind(d duty.Duty, root duty.Root, leaf *leafState) {
+func (s *leafScheme) grind(d duty.Duty, root duty.Root, leaf *leafState) {
 	if !leaf.grinding {
 		leaf.grinding = true
-		e.step.Do(Grind{d, e.LeafKeys, e.validatorOf(d), root, leaf.number, leaf.coins})
+		s.Do(Grind{d, s.desk.keys, s.desk.validatorOf(d), root, leaf.number, leaf.coins})
 	}
 }
 
-func (e *Engine) onGround(answer Ground) {
-	job := answer.job
-	t, _ := e.partialSetOf(job.Duty)
-	if t == nil {
-		return
-	}
-	s, hashBased := t.scheme.(*leafScheme)
+// HearGround takes the answer to a Grind. advance is the task's, which may now ask the signer.
+func (m *Machine) HearGround(answer Ground, advance func()) {
+	s, hashBased := m.scheme.(*leafScheme)
 	if !hashBased {
 		return
 	}
+	job := answer.Job
 	toss := s.tossOf(job.Duty.Validator, job.root)
 	leaf := toss.leaf(job.leaf)
 	leaf.opening = answer.opening
 	if answer.err != nil {
 		toss.err = answer.err
 	}
-	e.advance(t)
-	s.collect(e, t, job.Duty, leaf, job.root)
+	advance()
+	s.collect(job.Duty, leaf, job.root)
 }

@@ -1,4 +1,4 @@
-package engine
+package signing
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ import (
 // This file releases and collects leanXMSS partials. None can be checked alone, but three cost only a few hundred hashes
 // to combine and verify. So the collector does that on the loop, and never waits for the fourth.
 
-func (s *leafScheme) release(e *Engine, t *task, results []*slashing.SignResult) {
+func (s *leafScheme) release(results []*slashing.SignResult) {
 	partials := make([]wire.LeafPartial, len(results))
 	for i, r := range results {
 		use := r.Opening.Use()
@@ -23,40 +23,37 @@ func (s *leafScheme) release(e *Engine, t *task, results []*slashing.SignResult)
 		}
 	}
 	for chunk := range slices.Chunk(partials, wire.MaxLeafPartials) {
-		e.step.Broadcast(t.recipients(), &wire.LeafPartials{Instance: t.ID, Message: t.Message, Partials: chunk})
+		s.Broadcast(s.recipients(), &wire.LeafPartials{Instance: s.ID, Message: s.Message, Partials: chunk})
 	}
 	for i := range partials {
-		s.take(e, t, e.Self, &partials[i])
+		s.take(s.Self, &partials[i])
 	}
-	if t.ID.Kind.Unhurried() {
-		e.step.WakeAt(e.step.Now.Wall) // another task may wait for this lane
+	if s.ID.Kind.Unhurried() {
+		s.WakeAt(s.Now.Wall) // another task may wait for this lane
 	}
 }
 
-// deliverLeafFrame gives coin shares or leanXMSS partials to a task, if it is ready for them.
-func (e *Engine) deliverLeafFrame(t *task, f taskFrame) (taken bool) {
-	s, hashBased := t.scheme.(*leafScheme)
-	if !hashBased {
-		return true // the sender goes by another fork, and either of us may be behind
-	}
-	switch frame := f.frame.(type) {
+func (s *leafScheme) receive(from cluster.OperatorID, frame wire.SigningFrame) (taken bool) {
+	switch frame := frame.(type) {
+	case *wire.Partials:
+		return s.HasBegun()
 	case *wire.Coins:
-		if len(t.Duties) == 0 {
+		if len(s.Duties) == 0 {
 			return false // our node has withdrawn the list of duties for a moment, and no share is sent twice
 		}
-		s.hearCoins(e, t, f.from.id, frame)
+		s.hearCoins(from, frame)
 	case *wire.LeafPartials:
-		if t.Message == nil || s.message != t.Message || len(t.partialSets) == 0 {
+		if !s.HasBegun() || s.tossedFor != s.Message {
 			return false
 		}
-		if frame.Message != t.Message {
-			e.step.Counters.BadPartials += uint64(len(frame.Partials))
+		if frame.Message != s.Message {
+			s.Counters.BadPartials += uint64(len(frame.Partials))
 			return true
 		}
 		for i := range frame.Partials {
 			if partial := &frame.Partials[i]; partial.Root == s.root {
-				t.Mark(&t.MemberTrace(f.from.id).Partial)
-				s.take(e, t, f.from.id, partial)
+				s.Mark(&s.MemberTrace(from).Partial)
+				s.take(from, partial)
 			}
 		}
 	}
@@ -64,21 +61,21 @@ func (e *Engine) deliverLeafFrame(t *task, f taskFrame) (taken bool) {
 }
 
 // take keeps a member's first partial for a validator, if we collect.
-func (s *leafScheme) take(e *Engine, t *task, from cluster.OperatorID, partial *wire.LeafPartial) {
-	set := t.partialSets[partial.Validator]
-	if t.collector == nil || set == nil || set.validator.Izar == nil || set.senders.Has(set.validator.X(from)-1) {
+func (s *leafScheme) take(from cluster.OperatorID, partial *wire.LeafPartial) {
+	set := s.sets[partial.Validator]
+	if !s.Collects() || set == nil || set.validator.Izar == nil || set.senders.Has(set.validator.X(from)-1) {
 		return
 	}
 	set.senders = set.senders.With(set.validator.X(from) - 1)
 	leaf := s.tossOf(partial.Validator, s.root).leaf(partial.Leaf)
 	leaf.partials[set.validator.Izar.SeatOf(from)] = partial
-	s.collect(e, t, set.duty, leaf, s.root)
+	s.collect(set.duty, leaf, s.root)
 }
 
 // collect completes a validator's signature at a leaf, if that has three good partials. We need not have signed there.
-func (s *leafScheme) collect(e *Engine, t *task, d duty.Duty, leaf *leafState, root duty.Root) {
-	set := t.partialSets[d.Validator]
-	if set == nil || set.isComplete() {
+func (s *leafScheme) collect(d duty.Duty, leaf *leafState, root duty.Root) {
+	set := s.sets[d.Validator]
+	if set == nil || set.stage == complete {
 		return
 	}
 	var partials txmss.Shares
@@ -92,7 +89,7 @@ func (s *leafScheme) collect(e *Engine, t *task, d duty.Duty, leaf *leafState, r
 	}
 	if leaf.opening == nil {
 		if leaf.hasCoin {
-			e.grind(d, root, leaf)
+			s.grind(d, root, leaf)
 		}
 		return
 	}
@@ -104,21 +101,22 @@ func (s *leafScheme) collect(e *Engine, t *task, d duty.Duty, leaf *leafState, r
 		return
 	}
 	for _, seat := range liars {
-		e.blame(set.validator.Izar.Seats[seat], d)
-		t.Catch(set.validator.Izar.Seats[seat], set.validator)
+		s.desk.blame(set.validator.Izar.Seats[seat], d)
+		s.Catch(set.validator.Izar.Seats[seat], set.validator)
 	}
 	set.leafSignature = (*izar.Signature)(signature.Bytes())
-	e.prepared.note(d, root)
-	t.Mark(&set.combinedAt)
-	e.useSignature(t, set)
+	s.desk.prepared.note(d, root)
+	s.complete(set)
 }
 
-// lacking returns the members from which a set has no partial.
-func (*leafScheme) lacking(set *partialSet) (members []cluster.OperatorID) {
+func (*leafScheme) failure(set *partialSet) (lacking []cluster.OperatorID, refusal error) {
 	for place, id := range set.validator.Operators {
 		if !set.senders.Has(place) {
-			members = append(members, id)
+			lacking = append(lacking, id)
 		}
 	}
-	return members
+	if set.err == nil && set.requestedAt.IsZero() {
+		return lacking, ErrNoCoin
+	}
+	return lacking, set.err
 }

@@ -1,4 +1,4 @@
-package engine
+package signing
 
 import (
 	"slices"
@@ -31,6 +31,9 @@ type Combined struct {
 	// HandedBack says that nothing was checked: while the job was queued, one of its trusted members was caught.
 	HandedBack bool
 }
+
+func (Combine) IsAction() {}
+func (Combined) IsEvent() {}
 
 // Combiner does Combines. It shares nothing with the engine, so it can have a goroutine of its own.
 type Combiner struct {

@@ -1,8 +1,6 @@
-package engine
+package signing
 
 import (
-	"maps"
-
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -19,32 +17,27 @@ type keptRegistration struct {
 	signature tbls.Signature
 }
 
-func (e *Engine) keepRegistration(set *partialSet) {
-	e.registrations[set.duty.Validator] = keptRegistration{set.message.Root(), *set.signature}
+func (m *Machine) keepRegistration(set *partialSet) {
+	if m.ID.Kind == duty.KindRegistration {
+		m.desk.registrations[set.duty.Validator] = keptRegistration{set.message.Root(), *set.signature}
+	}
 }
 
 // reuseRegistration completes a new partial set with a kept signature, if there is one for the set's message.
-func (e *Engine) reuseRegistration(t *task, set *partialSet) {
-	if t.ID.Kind != duty.KindRegistration {
+func (m *Machine) reuseRegistration(set *partialSet) {
+	if m.ID.Kind != duty.KindRegistration {
 		return
 	}
-	kept, found := e.registrations[set.duty.Validator]
+	kept, found := m.desk.registrations[set.duty.Validator]
 	if !found || kept.root != set.message.Root() {
 		return
 	}
-	t.Trace.Reused = true
-	t.collector.complete(set, kept.signature)
-	e.useSignature(t, set)
+	m.Trace.Reused = true
+	set.signature = new(kept.signature)
+	m.complete(set)
 }
 
 // needsOurPartial reports whether we lack a set's signature, or another member has shown that it does.
-func (e *Engine) needsOurPartial(t *task, set *partialSet) bool {
-	return set.signature == nil || t.Heard != 0 || e.inbox.has(t.ID)
-}
-
-// dropRegistrations forgets the registrations of the validators that we no longer serve.
-func (e *Engine) dropRegistrations() {
-	maps.DeleteFunc(e.registrations, func(v duty.ValidatorIndex, _ keptRegistration) bool {
-		return len(e.Cluster.Generations(v)) == 0
-	})
+func (m *Machine) needsOurPartial(set *partialSet) bool {
+	return set.signature == nil || m.Heard != 0 || m.task.HoldsFrames()
 }

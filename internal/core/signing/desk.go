@@ -1,0 +1,59 @@
+package signing
+
+import (
+	"log/slog"
+	"maps"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
+	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Desk is what all of an operator's signings share.
+type Desk struct {
+	step    *instance.Stepper
+	guard   *slashing.Guard
+	keys    slashing.LeafKeys
+	cluster *cluster.Cluster
+
+	suspectUntil  map[cluster.OperatorID]duty.Slot // a peer that sent a bad partial has its partials used last until then
+	registrations map[duty.ValidatorIndex]keptRegistration
+	prepared      prepared
+	lanes         []*leafScheme // the slot's signings that may want the same leaf, in the order of their tasks
+}
+
+// NewDesk returns a desk that has no seats yet.
+func NewDesk(step *instance.Stepper, guard *slashing.Guard, keys slashing.LeafKeys) *Desk {
+	return &Desk{
+		step: step, guard: guard, keys: keys,
+		suspectUntil: map[cluster.OperatorID]duty.Slot{}, registrations: map[duty.ValidatorIndex]keptRegistration{},
+	}
+}
+
+// Reseat takes up a cluster, and forgets the validators and the peers that have gone. No signing may be under way.
+func (d *Desk) Reseat(c *cluster.Cluster, isPeer func(cluster.OperatorID) bool) {
+	d.cluster = c
+	maps.DeleteFunc(d.suspectUntil, func(id cluster.OperatorID, _ duty.Slot) bool { return !isPeer(id) })
+	maps.DeleteFunc(d.registrations, func(v duty.ValidatorIndex, _ keptRegistration) bool { return len(c.Generations(v)) == 0 })
+}
+
+// BeginSlot forgets the signings of the slot before.
+func (d *Desk) BeginSlot() { d.lanes = nil }
+
+func (d *Desk) validatorOf(owed duty.Duty) *cluster.Validator {
+	return d.cluster.During(owed.Validator, d.step.Chain.EpochOf(owed.Slot))
+}
+
+// blame makes a suspect of the member that sent a bad partial for a duty.
+func (d *Desk) blame(culprit cluster.OperatorID, owed duty.Duty) {
+	d.step.Counters.BadPartials++
+	if culprit == d.step.Self {
+		d.step.Notice(slog.LevelError, "our share of validator %d is not the one in its certificate", owed.Validator)
+		return
+	}
+	if owed.Slot >= d.suspectUntil[culprit] {
+		d.step.Notice(slog.LevelWarn, "operator %d sent a bad partial signature for validator %d", culprit, owed.Validator)
+	}
+	d.suspectUntil[culprit] = owed.Slot + instance.SuspectSlots
+}
