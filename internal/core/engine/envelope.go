@@ -8,41 +8,60 @@ import "github.com/splitkey/splitkey/internal/eth/duty"
 // So the members sign the block and the envelope at the same moment. The envelope travels in the block's body.
 // Every member that can publish the block can therefore publish the envelope, and does so right after the block.
 
-// settleEnvelope gives an envelope's task its message, once a self-built block is decided.
-func (e *Engine) settleEnvelope(t *task) {
-	if t.before == nil {
-		// We keep hold of the proposal's task, which the slot drops before the envelope is due.
-		t.before = e.slot.taskByID[e.instanceOf(t.Duties[0].As(duty.KindProposal))]
+// envelopeRules are those of that envelope.
+type envelopeRules struct {
+	plainRules
+	block     *blockRules // kept, since the slot drops the proposal's task before the envelope is due. Nil until there is one
+	published bool
+}
+
+// settle gives the task its message, once a self-built block is decided.
+func (e *envelopeRules) settle() {
+	if t := e.slot.taskOf(e.Duties[0].As(duty.KindProposal)); t != nil && e.block == nil {
+		e.block = t.rules.(*blockRules)
 	}
-	if t.before == nil {
-		return
-	}
-	if outline, hasBid := t.before.value.(*duty.BidOutline); hasBid && outline.SelfBuilt() {
-		t.Message = outline.Envelope()
+	if e.block != nil {
+		e.Message = envelopeOf(e.block.value)
 	}
 }
 
-// advanceEnvelope takes up what a proposal's task has just decided.
-func (e *Engine) advanceEnvelope(proposal *task) {
-	if t := e.slot.taskByID[e.instanceOf(proposal.Duties[0].As(duty.KindEnvelope))]; t != nil {
-		e.advance(t)
+func (e *envelopeRules) VotedFor() duty.Message {
+	if e.block == nil {
+		return nil
 	}
+	return envelopeOf(e.block.lastVote())
 }
 
-// publishEnvelope submits an envelope once we hold it, have its signature, and our node has been given its block.
+// envelopeOf returns the envelope that a block owes, or nil.
+func envelopeOf(block duty.Value) duty.Message {
+	if outline, hasBid := block.(*duty.BidOutline); hasBid && outline.SelfBuilt() {
+		return outline.Envelope()
+	}
+	return nil
+}
+
+// Use leaves the signature to conclude.
+func (e *envelopeRules) Use(duty.Signed) { e.WakeAt(e.Now.Wall) }
+
+// conclude submits the envelope once we hold it, have its signature, and our node has been given its block.
 // A node refuses an envelope whose block it lacks.
-func (e *Engine) publishEnvelope(t *task) {
-	block, held := t.before.whole().(*duty.BidBlock)
-	if !held || t.value != nil {
+func (e *envelopeRules) conclude() {
+	block, held := e.block.whole().(*duty.BidBlock)
+	if !held || e.published {
 		return
 	}
-	d := t.Duties[0]
-	signed, whole := t.signing.Signature(d.Validator)
-	nodeHasBlock := t.before.done(d.Validator) || e.heads.Latest().Root == t.before.Message.Root()
-	if !whole || !nodeHasBlock {
-		return
+	validator := e.Duties[0].Validator
+	signed, complete := e.signing.Signature(validator)
+	nodeHasBlock := e.block.signing.Done(validator) || e.slot.heads.Latest().Root == e.block.Message.Root()
+	if complete && nodeHasBlock {
+		e.published = true
+		e.submit(signed, block.Envelope())
 	}
-	t.value = block.Envelope()
-	signed.Value = t.value
-	e.step.Do(Submit{signed})
+}
+
+// owesNothing: an envelope is owed only for a self-built block.
+func (e *envelopeRules) owesNothing() bool { return e.Message == nil }
+
+func (e *envelopeRules) describe(*DutyTrace) {
+	e.Trace.Collecting = e.Trace.Collecting && e.published // or else the block or its body never came
 }

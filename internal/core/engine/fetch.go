@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"errors"
+	"maps"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/agreement"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -29,141 +32,168 @@ type fetchKey struct {
 	extraWait time.Duration // how much longer than the slot's own wait for the block its tasks wait
 }
 
-// nodeHasAnswered reports whether a task's request has come back, with a value or with an error.
-func (e *Engine) nodeHasAnswered(t *task) bool {
-	f := e.slot.fetches[e.fetchKeyOf(t)]
-	return f != nil && (f.view.Own != nil || f.err != nil)
+// fetcher asks our beacon node for the values of one slot, and keeps its answers.
+type fetcher struct {
+	*parts
+	fetches map[fetchKey]*fetch
+	asking  map[duty.Query]*fetch // whom the request that is under way will answer
 }
 
-// fetchFor returns the beacon node's answer for a task. It asks for the answer once the task has opened.
-func (e *Engine) fetchFor(t *task) *fetch {
-	f := e.fetchOf(e.fetchKeyOf(t), t.Duties[0])
-	if _, sums := t.ID.Kind.SumsUp(); sums && t.query.About == (duty.Root{}) {
-		return f // we have no vote to ask about, but can still judge what the others found
-	}
-	if e.opened(t) && !e.payloadMayStillCome(t) {
-		e.request(f)
-	}
-	return f
+// drop forgets the queries that are over.
+func (r *fetcher) drop(isOver func(duty.Query) bool) {
+	maps.DeleteFunc(r.fetches, func(key fetchKey, _ *fetch) bool { return isOver(key.Query) })
+	maps.DeleteFunc(r.asking, func(q duty.Query, _ *fetch) bool { return isOver(q) })
 }
 
 // fetchAhead asks for attestation data even if no task needs it: for the plans' source, for the head on which an epoch
 // ends, or to carry the data over. The first two are asked for after the deadline too.
 // A member that has started late in a slot can then adopt before the next.
-func (e *Engine) fetchAhead() {
-	endsEpoch := e.Chain.EpochOf(e.slot.number+1) != e.Chain.EpochOf(e.slot.number)
-	wantsHead := endsEpoch && e.heads.Latest().Root == duty.Root{} && len(e.Cluster.Validators()) > 0
-	wanted := e.recovery.WantsSource() || wantsHead || e.slot.attestsNext && !e.slot.over
-	if !wanted || !e.slot.waitOver {
+func (s *slot) fetchAhead() {
+	endsEpoch := s.cfg.Chain.EpochOf(s.number+1) != s.cfg.Chain.EpochOf(s.number)
+	wantsHead := endsEpoch && s.heads.Latest().Root == duty.Root{} && len(s.cfg.Cluster.Validators()) > 0
+	wanted := s.recovery.WantsSource() || wantsHead || s.attestsNext && !s.over
+	if !wanted || !s.waitOver {
 		return
 	}
-	d := duty.Duty{Kind: duty.KindAttestation, Slot: e.slot.number}
-	f := e.fetchOf(fetchKey{Query: e.Chain.NewQuery(d, duty.ProposerConfig{}, tbls.Signature{}, duty.Root{})}, d)
+	d := duty.Duty{Kind: duty.KindAttestation, Slot: s.number}
+	f := s.fetcher.fetchOf(fetchKey{Query: s.cfg.Chain.NewQuery(d, duty.ProposerConfig{}, tbls.Signature{}, duty.Root{})}, d)
 	if f.view.Own == nil { // only an undecided task needs a second answer
-		e.request(f)
+		s.fetcher.request(f)
 	}
 }
 
-func (e *Engine) fetchOf(key fetchKey, d duty.Duty) *fetch {
-	if e.slot.fetches[key] == nil {
-		e.slot.fetches[key] = &fetch{duty: d, view: duty.View{Query: key.Query}}
+func (r *fetcher) fetchOf(key fetchKey, d duty.Duty) *fetch {
+	if r.fetches[key] == nil {
+		r.fetches[key] = &fetch{duty: d, view: duty.View{Query: key.Query}}
 	}
-	return e.slot.fetches[key]
+	return r.fetches[key]
 }
 
 // request sends a query, unless its answer stands, or it is under way, has only just failed, or would be too early.
-func (e *Engine) request(f *fetch) {
-	if e.slot.asking[f.view.Query] != nil || f.view.Own != nil && !e.targetMayBeOrphaned(f) {
+func (r *fetcher) request(f *fetch) {
+	if r.asking[f.view.Query] != nil || f.view.Own != nil && !r.targetMayBeOrphaned(f) {
 		return
 	}
-	if !e.step.Reached(f.retryAt) {
-		e.step.WakeAt(f.retryAt)
+	if !r.step.Reached(f.retryAt) {
+		r.step.WakeAt(f.retryAt)
 		return
 	}
-	f.hadBlock = e.heads.Latest().Slot >= f.view.Slot
-	if f.view.Kind.WaitsForHead() && !f.hadBlock && !e.may(toAskWithoutBlock) {
+	f.hadBlock = r.heads.Latest().Slot >= f.view.Slot
+	if f.view.Kind.WaitsForHead() && !f.hadBlock && !r.gate.may(toAskWithoutBlock) {
 		return
 	}
-	f.askedAt = e.step.Now.Wall
-	e.slot.asking[f.view.Query] = f
-	e.step.Do(Fetch{f.view.Query})
+	f.askedAt = r.step.Now.Wall
+	r.asking[f.view.Query] = f
+	r.step.Do(Fetch{f.view.Query})
 }
 
 // targetMayBeOrphaned reports whether the slot's block has come since we asked, and may have replaced our target.
 // That takes an answer whose target is its head. In an epoch's first slot, duty.View allows for that already.
-func (e *Engine) targetMayBeOrphaned(f *fetch) bool {
+func (r *fetcher) targetMayBeOrphaned(f *fetch) bool {
 	data, attests := f.view.Own.(duty.Attestation)
-	if !attests || data.Head != data.Target.Root || data.Slot == e.Chain.FirstSlot(data.Target.Epoch) {
+	if !attests || data.Head != data.Target.Root || data.Slot == r.cfg.Chain.FirstSlot(data.Target.Epoch) {
 		return false
 	}
-	blockCameLater := !f.hadBlock && e.heads.Latest().Slot >= data.Slot
-	return blockCameLater && e.heads.Latest().Root != data.Head
+	blockCameLater := !f.hadBlock && r.heads.Latest().Slot >= data.Slot
+	return blockCameLater && r.heads.Latest().Root != data.Head
 }
 
 // onFetchedAgain takes a second answer only for its target. Our votes for the first answer's head are cast already.
-func (e *Engine) onFetchedAgain(f *fetch, answer Fetched) {
-	if answer.Err != nil || e.checkAnswer(f, answer.Value) != nil {
-		e.step.Counters.BeaconErrors++
+func (r *fetcher) onFetchedAgain(f *fetch, answer Fetched) {
+	if answer.Err != nil || r.checkAnswer(f, answer.Value) != nil {
+		r.step.Counters.BeaconErrors++
 		f.hadBlock = false // so that we ask again
-		f.retryAt = e.afterFetchPause()
+		f.retryAt = r.gate.afterFetchPause()
 	} else if answer.Value.(duty.Attestation).Target != f.view.Own.(duty.Attestation).Target {
-		e.takeAnswer(f, answer.Value)
+		r.takeAnswer(f, answer.Value)
 	}
-	e.advanceAll()
 }
 
-func (e *Engine) checkAnswer(f *fetch, value duty.Value) error {
-	return agreement.CheckValue(e.Chain, value, duty.View{Query: f.view.Query, Own: value}, f.duty)
+func (r *fetcher) checkAnswer(f *fetch, value duty.Value) error {
+	return agreement.CheckValue(r.cfg.Chain, value, duty.View{Query: f.view.Query, Own: value}, f.duty)
 }
 
-func (e *Engine) onFetched(answer Fetched) {
-	if e.slot == nil {
-		return
-	}
-	f := e.slot.asking[answer.Query]
+// hear takes an answer, and reports whether we have waited for it.
+func (r *fetcher) hear(answer Fetched) (awaited bool) {
+	f := r.asking[answer.Query]
 	if f == nil {
-		return
+		return false
 	}
-	delete(e.slot.asking, answer.Query)
+	delete(r.asking, answer.Query)
 	if f.view.Kind == duty.KindProposal {
-		e.renewSync()
+		r.gate.renewSync()
 	}
 	if f.view.Own != nil {
-		e.onFetchedAgain(f, answer)
-		return
+		r.onFetchedAgain(f, answer)
+		return true
 	}
 	f.err = answer.Err
 	if f.err == nil {
-		f.err = e.checkAnswer(f, answer.Value)
+		f.err = r.checkAnswer(f, answer.Value)
 	}
 	switch {
 	case f.view.Kind == duty.KindPayloadAttestation:
-		e.onPayloadAnswer(f, answer.Value)
+		r.onPayloadAnswer(f, answer.Value)
 	case f.err != nil:
-		e.step.Counters.BeaconErrors++
-		f.retryAt = e.afterFetchPause()
+		r.step.Counters.BeaconErrors++
+		f.retryAt = r.gate.afterFetchPause()
 	default:
-		e.takeAnswer(f, answer.Value)
+		r.takeAnswer(f, answer.Value)
 	}
-	e.advanceAll()
+	return true
 }
 
 // takeAnswer makes a view of an answer that has been checked.
-func (e *Engine) takeAnswer(f *fetch, value duty.Value) {
+func (r *fetcher) takeAnswer(f *fetch, value duty.Value) {
 	f.view.Own = value
 	data, attests := value.(duty.Attestation)
 	if !attests {
 		return
 	}
-	e.heads.HearData(&f.view, data, f.hadBlock)
-	e.readUnheardPayloads(f.view, data)
-	e.recovery.HearSource(data)
+	r.heads.HearData(&f.view, data, f.hadBlock)
+	r.readUnheardPayloads(f.view, data)
+	r.recovery.HearSource(data)
 }
 
-// standingView returns the view by which we judge values until the node has answered a query.
-func (e *Engine) standingView(q duty.Query) duty.View {
-	if q.Kind == duty.KindAttestation {
-		return duty.View{Query: q, Own: e.slot.standingData}
+// readUnheardPayloads asks about the blocks that a vote can fall back on. A node announces a payload only while its block
+// is the head, so a member that has started since, or that polls, has not heard of it.
+func (r *fetcher) readUnheardPayloads(view duty.View, data duty.Attestation) {
+	for _, block := range []duty.Root{data.Target.Root, view.Parent, view.BeforeParent} {
+		if _, known := r.heads.PayloadOf(block); view.SeparatePayload && !known && block != data.Head && block != (duty.Root{}) {
+			r.step.Do(ReadPayload{block, data.Slot})
+		}
 	}
-	return duty.View{Query: q}
+}
+
+// onPayloadAnswer takes the node's word on a payload, unless the blobs could still come when it was asked.
+func (r *fetcher) onPayloadAnswer(f *fetch, value duty.Value) {
+	blobsDue := r.cfg.Chain.BlobsDue(f.view.Slot)
+	blobsDue = instance.Later(blobsDue, r.byNodesClocks(f.view.Slot, blobsDue)) // the others judge our vote by the time on our own clock
+	early := f.askedAt.Before(blobsDue)
+	if f.err == nil && early && !value.(duty.PayloadAttestation).Full() {
+		f.err = duty.ErrNotFinal
+	}
+	noBlock := errors.Is(f.err, duty.ErrNoBlock)
+	f.view.LateBlock = f.view.LateBlock || noBlock
+	f.view.NoBlock = noBlock && !early
+	switch {
+	case f.err == nil:
+		r.takeAnswer(f, value)
+	case early:
+		f.retryAt = instance.Earlier(r.gate.afterFetchPause(), blobsDue)
+	case noBlock:
+		f.retryAt = r.cfg.Chain.Start(f.view.Slot + 1) // a block that comes later is owed no vote
+	default:
+		f.retryAt = r.gate.afterFetchPause()
+	}
+	if awaited := early && errors.Is(f.err, duty.ErrNotFinal); f.err != nil && !noBlock && !awaited {
+		r.step.Counters.BeaconErrors++
+	}
+}
+
+// byNodesClocks returns when the beacon nodes' clocks reach a deadline of a slot's payload or blobs.
+// A member whose own clock is a little ahead would otherwise vote absent what has come in time.
+func (r *fetcher) byNodesClocks(s duty.Slot, deadline time.Time) time.Time {
+	lastPart := r.cfg.Chain.Start(s + 1).Sub(r.cfg.Chain.BlobsDue(s))
+	return deadline.Add(min(r.recovery.Clock.Lead(), lastPart/3))
 }

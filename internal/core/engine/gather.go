@@ -23,14 +23,14 @@ type gathering struct {
 }
 
 // gather has a task's action done together with those of the slot's other votes.
-func (e *Engine) gather(g *gathering, t *task, action Action) {
-	if !t.ID.Kind.WaitsForHead() || len(e.slot.tasks) > mostGathered {
-		e.step.Do(action)
+func (s *slot) gather(g *gathering, t *task, action Action) {
+	if !t.ID.Kind.WaitsForHead() || len(s.tasks) > mostGathered {
+		s.step.Do(action)
 		return
 	}
-	grace := e.Chain.Span(duty.Grace)
-	wait := min(grace, t.TimeLeft()/8, instance.YoungGraces*grace-3*t.Span()-e.step.Now.Wall.Sub(t.Began))
-	until := e.step.Now.Wall.Add(wait)
+	grace := s.cfg.Chain.Span(duty.Grace)
+	wait := min(grace, t.TimeLeft()/8, instance.YoungGraces*grace-3*t.Span()-s.step.Now.Wall.Sub(t.Began))
+	until := s.step.Now.Wall.Add(wait)
 	if len(g.actions) == 0 || until.Before(g.until) {
 		g.until = until
 	}
@@ -38,23 +38,20 @@ func (e *Engine) gather(g *gathering, t *task, action Action) {
 }
 
 // releaseGathered does the actions that have no more to wait for. It ends every Step.
-func (e *Engine) releaseGathered() {
-	if e.slot == nil {
-		return
-	}
-	e.release(&e.slot.signs, (*task).willSign)
-	e.release(&e.slot.submits, (*task).willSubmit)
+func (s *slot) releaseGathered() {
+	s.release(&s.signs, (*task).willSign)
+	s.release(&s.submits, (*task).willSubmit)
 }
 
-func (e *Engine) release(g *gathering, awaited func(*task) bool) {
+func (s *slot) release(g *gathering, awaited func(*task) bool) {
 	if len(g.actions) == 0 {
 		return
 	}
-	if !e.step.Reached(g.until) && slices.ContainsFunc(e.slot.tasks, awaited) {
-		e.step.WakeAt(g.until)
+	if !s.step.Reached(g.until) && slices.ContainsFunc(s.tasks, awaited) {
+		s.step.WakeAt(g.until)
 		return
 	}
-	e.step.Actions = append(e.step.Actions, g.actions...)
+	s.step.Actions = append(s.step.Actions, g.actions...)
 	g.actions = nil
 }
 
@@ -68,5 +65,5 @@ func (t *task) willSubmit() bool {
 	if !t.ID.Kind.WaitsForHead() || !t.signing.Collects() {
 		return false
 	}
-	return slices.ContainsFunc(t.Duties, func(d duty.Duty) bool { return !t.done(d.Validator) })
+	return slices.ContainsFunc(t.Duties, func(d duty.Duty) bool { return !t.signing.Done(d.Validator) })
 }

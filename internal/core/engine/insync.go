@@ -18,35 +18,35 @@ func (SyncChecked) IsEvent() {}
 func (OutOfSync) IsEvent()   {}
 
 // syncLasts is how long a node's word holds. It is short, since a node does not announce that it has begun to sync.
-func (e *Engine) syncLasts() time.Duration { return e.Chain.SlotLength / 8 }
+func (g *gate) syncLasts() time.Duration { return g.cfg.Chain.SlotLength / 8 }
 
 // noteInSync takes a node's word that it is in sync.
-func (e *Engine) noteInSync() { e.inSyncUntil = e.step.Now.Mono + e.syncLasts() }
+func (g *gate) noteInSync() { g.inSyncUntil = g.step.Now.Mono + g.syncLasts() }
 
 func (e *Engine) onSyncChecked(answer SyncChecked) {
 	if e.slot == nil || !answer.InSync {
 		return
 	}
-	e.noteInSync()
-	if e.slot.awaitsSync {
-		e.slot.awaitsSync = false
+	e.gate.noteInSync()
+	if e.gate.awaitsSync {
+		e.gate.awaitsSync = false
 		e.obeyRecovery()
-		e.advanceAll()
+		e.slot.advanceAll()
 	}
 }
 
 // askWhetherInSync puts a question to the beacon nodes, unless they were asked a moment ago.
-func (e *Engine) askWhetherInSync(question Action) {
-	if e.step.Reached(e.slot.askSyncAt) {
-		e.slot.askSyncAt = e.afterFetchPause()
-		e.step.Do(question)
+func (g *gate) askWhetherInSync(question Action) {
+	if g.step.Reached(g.askSyncAt) {
+		g.askSyncAt = g.afterFetchPause()
+		g.step.Do(question)
 	}
-	e.step.WakeAt(e.slot.askSyncAt)
+	g.step.WakeAt(g.askSyncAt)
 }
 
 // renewSync asks for a new word once the last is half spent. The request then overlaps the consensus on a block.
-func (e *Engine) renewSync() {
-	if e.inSyncUntil-e.step.Now.Mono < e.syncLasts()/2 {
-		e.step.Do(CheckSync{})
+func (g *gate) renewSync() {
+	if g.inSyncUntil-g.step.Now.Mono < g.syncLasts()/2 {
+		g.step.Do(CheckSync{})
 	}
 }

@@ -2,9 +2,9 @@ package engine
 
 import (
 	"errors"
-	"time"
 
-	"github.com/splitkey/splitkey/internal/core/instance"
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/agreement"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -45,77 +45,40 @@ type (
 func (ReadPayload) IsAction() {}
 func (PayloadRead) IsEvent()  {}
 
-// readUnheardPayloads asks about the blocks that a vote can fall back on. A node announces a payload only while its block
-// is the head, so a member that has started since, or that polls, has not heard of it.
-func (e *Engine) readUnheardPayloads(view duty.View, data duty.Attestation) {
-	for _, block := range []duty.Root{data.Target.Root, view.Parent, view.BeforeParent} {
-		if _, known := e.heads.PayloadOf(block); view.SeparatePayload && !known && block != data.Head && block != (duty.Root{}) {
-			e.step.Do(ReadPayload{block, data.Slot})
+func (e *Engine) onPayloadRead(answer PayloadRead) {
+	if _, known := e.heads.PayloadOf(answer.Block); answer.Err == nil && !known {
+		e.onPayloadStatus(PayloadStatus{answer.Block, answer.Present})
+		if e.slot != nil {
+			e.slot.advanceAll()
 		}
 	}
 }
 
-func (e *Engine) onPayloadRead(answer PayloadRead) {
-	if _, known := e.heads.PayloadOf(answer.Block); answer.Err == nil && !known {
-		e.onPayloadStatus(PayloadStatus{answer.Block, answer.Present})
-		e.advanceAll()
+// payloadVoteRules are those of a payload attestation.
+type payloadVoteRules struct{ agreedRules }
+
+func (p *payloadVoteRules) settle() {
+	if !p.hasQuery() {
+		p.setQuery(tbls.Signature{}, duty.Root{})
+		p.Mark(&p.Trace.Opened)
 	}
+	payloadDue, _ := p.Chain.Window(p.ID.Kind, p.ID.Slot)
+	f := p.fetch(0, p.Awaited(p.slot.fetcher.byNodesClocks(p.ID.Slot, payloadDue)))
+	if p.consensus == nil {
+		// Before our node has answered, the others could draw us out of the first round before we have a vote for it.
+		// With no value of its own, the slot may have no block.
+		answered := p.own != nil || f.err != nil
+		if !answered || !p.mayJoin(f.view, p.own != nil) {
+			return
+		}
+		p.consensus = agreement.NewPayloadVote(p.join(f.view))
+	}
+	p.consensus.See(f.view)
+	p.releaseHeld() // before our own vote, which follows f+1 members if we have heard them
+	p.vote(true)
 }
 
-// payloadMayStillCome reports whether it is too early to ask about a task's payload.
-func (e *Engine) payloadMayStillCome(t *task) bool {
-	if t.ID.Kind != duty.KindPayloadAttestation {
-		return false
-	}
-	payloadDue, _ := e.Chain.Window(t.ID.Kind, t.ID.Slot)
-	return !e.step.Awaited(e.byNodesClocks(payloadDue))
-}
-
-// byNodesClocks returns when the beacon nodes' clocks reach a deadline of the slot's payload or blobs.
-// A member whose own clock is a little ahead would otherwise vote absent what has come in time.
-func (e *Engine) byNodesClocks(deadline time.Time) time.Time {
-	lastPart := e.Chain.Start(e.slot.number + 1).Sub(e.Chain.BlobsDue(e.slot.number))
-	return deadline.Add(min(e.recovery.Clock.Lead(), lastPart/3))
-}
-
-// onPayloadAnswer takes the node's word on a payload, unless the blobs could still come when it was asked.
-func (e *Engine) onPayloadAnswer(f *fetch, value duty.Value) {
-	blobsDue := e.Chain.BlobsDue(f.view.Slot)
-	blobsDue = instance.Later(blobsDue, e.byNodesClocks(blobsDue)) // the others judge our vote by the time on our own clock
-	early := f.askedAt.Before(blobsDue)
-	if f.err == nil && early && !value.(duty.PayloadAttestation).Full() {
-		f.err = duty.ErrNotFinal
-	}
-	noBlock := errors.Is(f.err, duty.ErrNoBlock)
-	f.view.LateBlock = f.view.LateBlock || noBlock
-	f.view.NoBlock = noBlock && !early
-	switch {
-	case f.err == nil:
-		e.takeAnswer(f, value)
-	case early:
-		f.retryAt = instance.Earlier(e.afterFetchPause(), blobsDue)
-	case noBlock:
-		f.retryAt = e.Chain.Start(f.view.Slot + 1) // a block that comes later is owed no vote
-	default:
-		f.retryAt = e.afterFetchPause()
-	}
-	if awaited := early && errors.Is(f.err, duty.ErrNotFinal); f.err != nil && !noBlock && !awaited {
-		e.step.Counters.BeaconErrors++
-	}
-}
-
-// owedNothing reports whether a duty has come to nothing, for all we know.
-// An envelope is owed only for a self-built block, and a payload attestation only in a slot that has a block.
-func (e *Engine) owedNothing(d duty.Duty) bool {
-	t := e.slot.taskByID[e.instanceOf(d)]
-	switch {
-	case t != nil && t.Message != nil:
-		return false
-	case d.Kind == duty.KindEnvelope:
-		return true
-	case d.Kind == duty.KindPayloadAttestation && t != nil:
-		f := e.slot.fetches[e.fetchKeyOf(t)]
-		return f != nil && errors.Is(f.err, duty.ErrNoBlock)
-	}
-	return false
+// owesNothing: a payload attestation is owed only in a slot that has a block.
+func (p *payloadVoteRules) owesNothing() bool {
+	return p.Message == nil && p.answer != nil && errors.Is(p.answer.err, duty.ErrNoBlock)
 }

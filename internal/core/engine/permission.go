@@ -3,10 +3,33 @@ package engine
 import (
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/heads"
+	"github.com/splitkey/splitkey/internal/core/instance"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // This file alone answers the question "may we act now?". The guard has the last word on what is signed.
+
+// gate knows which conditions hold.
+type gate struct {
+	cfg      *Config
+	step     *instance.Stepper
+	recovery *recovery.Machine
+	heads    *heads.Log
+
+	inSyncUntil time.Duration // on the monotonic clock: see noteInSync
+
+	present    duty.Slot
+	inSync     bool      // a beacon node has said in this slot that it is in sync
+	awaitsSync bool      // a request for a partial waits for a node to say that again
+	askSyncAt  time.Time // when the nodes may be asked that again
+}
+
+func (g *gate) beginSlot(s duty.Slot) {
+	g.present, g.inSync, g.awaitsSync = s, false, false
+	g.askSyncAt = g.afterFetchPause() // each slot begins with a ReadClocks
+}
 
 // conditions is a set of facts about the present slot.
 type conditions uint8
@@ -50,50 +73,50 @@ const (
 
 // may reports whether the conditions of an act hold in the present slot.
 // If they do not, may sees to it that the tasks are advanced again once they can hold.
-func (e *Engine) may(act conditions) bool {
-	unmet := e.unmet(act, e.slot.number)
+func (g *gate) may(act conditions) bool {
+	unmet := g.unmet(act, g.present)
 	switch {
 	case unmet&nodeInSync != 0:
-		e.askWhetherInSync(ReadClocks{}) // the nodes may not have told the time either
+		g.askWhetherInSync(ReadClocks{}) // the nodes may not have told the time either
 	case unmet&stillInSync != 0:
-		e.slot.awaitsSync = true
-		e.askWhetherInSync(CheckSync{})
+		g.awaitsSync = true
+		g.askWhetherInSync(CheckSync{})
 	case unmet&slotBegun != 0:
 		// If the wait is not known, recovery says when to try again.
-		if wait, known := e.recovery.Until(e.slot.number); known {
-			e.step.WakeAt(e.step.Now.Wall.Add(wait))
+		if wait, known := g.recovery.Until(g.present); known {
+			g.step.WakeAt(g.step.Now.Wall.Add(wait))
 		}
 	case unmet&ownClockInSlot != 0:
-		e.step.WakeAt(e.Chain.Start(e.slot.number))
+		g.step.WakeAt(g.cfg.Chain.Start(g.present))
 	}
 	return unmet == 0
 }
 
 // unmet returns those of some conditions that do not hold for a slot. It changes nothing.
-func (e *Engine) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
-	if wanted&clocksAgree != 0 && e.recovery.State().ClockWrong {
+func (g *gate) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
+	if wanted&clocksAgree != 0 && g.recovery.State().ClockWrong {
 		unmet |= clocksAgree
 	}
-	if wanted&slotOpen != 0 && !e.Guard.Open(s) {
+	if wanted&slotOpen != 0 && !g.cfg.Guard.Open(s) {
 		unmet |= slotOpen
 	}
-	if wanted&nodeInSync != 0 && !e.slot.inSync && e.heads.Latest().Slot < s {
+	if wanted&nodeInSync != 0 && !g.inSync && g.heads.Latest().Slot < s {
 		unmet |= nodeInSync
 	}
-	if wanted&stillInSync != 0 && e.step.Now.Mono >= e.inSyncUntil {
+	if wanted&stillInSync != 0 && g.step.Now.Mono >= g.inSyncUntil {
 		unmet |= stillInSync
 	}
 	if wanted&slotBegun != 0 {
-		if wait, known := e.recovery.Until(s); !known || wait > 0 {
+		if wait, known := g.recovery.Until(s); !known || wait > 0 {
 			unmet |= slotBegun
 		}
 	}
-	if wanted&ownClockInSlot != 0 && !e.step.Reached(e.Chain.Start(s)) {
+	if wanted&ownClockInSlot != 0 && !g.step.Reached(g.cfg.Chain.Start(s)) {
 		unmet |= ownClockInSlot
 	}
 	return unmet
 }
 
-func (e *Engine) afterFetchPause() time.Time {
-	return e.step.Now.Wall.Add(e.Chain.Span(duty.FetchPause))
+func (g *gate) afterFetchPause() time.Time {
+	return g.step.Now.Wall.Add(g.cfg.Chain.Span(duty.FetchPause))
 }

@@ -1,5 +1,12 @@
 package engine
 
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/splitkey/splitkey/internal/core/slashing"
+)
+
 // This file carries out the orders of package recovery.
 
 // obeyRecovery carries out the orders that have piled up, and brings the slot's work up to the present moment.
@@ -21,21 +28,21 @@ func (e *Engine) obeyRecovery() {
 		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done
 		e.slot = nil
 		e.words.Forget()
-		for _, p := range e.peers {
+		for _, p := range e.peers.all {
 			p.clock = peerClock{}
 		}
 	}
 	e.keepTime()
 	if orders.Unblocked && e.slot != nil {
-		e.waitForBlock() // the nodes' clocks may have moved the end of the wait
-		e.schedule()
+		e.slot.waitForBlock() // the nodes' clocks may have moved the end of the wait
+		e.slot.schedule()
 	}
 }
 
 func (e *Engine) onClocksRead(answer ClocksRead) {
 	if e.slot != nil && answer.InSync {
-		e.slot.inSync = true
-		e.noteInSync()
+		e.gate.inSync = true
+		e.gate.noteInSync()
 	}
 	e.recovery.HearClocks(answer.Began, answer.Readings)
 	e.noteClockAgrees(answer)
@@ -46,5 +53,18 @@ func (e *Engine) onPlansSaved(saved PlansSaved) {
 	e.noteStore(saved.Err)
 	if saved.Err == nil {
 		e.recovery.Saved(saved.Number)
+	}
+}
+
+// noteStore gives notice when the slashing store fails, and when it works again.
+func (e *Engine) noteStore(err error) {
+	switch {
+	case errors.Is(err, slashing.ErrStore) && !e.storeFailing:
+		e.storeFailing = true
+		e.step.Notice(slog.LevelError, "signing has stopped: %v. Free space or repair the disk; "+
+			"signing resumes once the whole store has been written afresh", err)
+	case err == nil && e.storeFailing:
+		e.storeFailing = false
+		e.step.Notice(slog.LevelInfo, "the slashing store is sound again")
 	}
 }

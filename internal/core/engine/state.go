@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/core/instance"
@@ -41,7 +40,7 @@ type Counters = instance.Counters
 func (e *Engine) State() State {
 	s := State{
 		State:        e.recovery.State(),
-		PeersAheadMS: e.peersAhead.Milliseconds(),
+		PeersAheadMS: e.peers.ahead.Milliseconds(),
 		StoreFailing: e.storeFailing,
 		HasEachLane:  e.words.HasEachLane(),
 		Counters:     e.step.Counters,
@@ -55,55 +54,29 @@ func (e *Engine) State() State {
 		s.AwaitsNodes = s.Placed && !s.ClockWrong && s.Slot > s.StartSlot && !told
 		epoch := e.Chain.EpochOf(s.Slot)
 		sourceLate := e.recovery.LacksOnlySource() && s.Slot > e.Chain.FirstSlot(epoch)
-		attests := e.listed[dutyList{duty.KindAttestation, epoch}] && !sourceLate
+		attests := e.roster.listed[dutyList{duty.KindAttestation, epoch}] && !sourceLate
 		serves := len(e.Cluster.Validators()) > 0
-		s.DutiesUnknown = serves && (!attests || !e.listed[dutyList{duty.KindProposal, epoch}])
+		s.DutiesUnknown = serves && (!attests || !e.roster.listed[dutyList{duty.KindProposal, epoch}])
 		if serves && attests {
-			s.MissingLists = e.missingLists(epoch, s.StartSlot)
+			s.MissingLists = e.roster.missingLists(epoch, s.StartSlot, s.Slot)
 		}
 	}
 	return s
 }
 
 // missingLists names the lists that the present epoch lacks, other than that of its attesters.
-func (e *Engine) missingLists(epoch duty.Epoch, start duty.Slot) string {
+func (r *roster) missingLists(epoch duty.Epoch, start, present duty.Slot) string {
 	var names []string
-	if !e.listed[dutyList{duty.KindProposal, epoch}] {
+	if !r.listed[dutyList{duty.KindProposal, epoch}] {
 		names = append(names, "proposers")
 	}
-	overdue := e.slot.number > max(start, e.Chain.FirstSlot(epoch)) // the rest may only just have been asked for
-	if overdue && e.Chain.SyncCommitteeSize > 0 && !e.listed[dutyList{duty.KindSyncMessage, epoch}] {
+	overdue := present > max(start, r.cfg.Chain.FirstSlot(epoch)) // the rest may only just have been asked for
+	if overdue && r.cfg.Chain.SyncCommitteeSize > 0 && !r.listed[dutyList{duty.KindSyncMessage, epoch}] {
 		names = append(names, "sync committee")
 	}
-	votesOnPayloads := e.Chain.RulesIn(epoch).Has(duty.KindPayloadAttestation)
-	if overdue && votesOnPayloads && !e.listed[dutyList{duty.KindPayloadAttestation, epoch}] {
+	votesOnPayloads := r.cfg.Chain.RulesIn(epoch).Has(duty.KindPayloadAttestation)
+	if overdue && votesOnPayloads && !r.listed[dutyList{duty.KindPayloadAttestation, epoch}] {
 		names = append(names, "payload committees")
 	}
 	return strings.Join(names, " or ")
-}
-
-// dutyList names one kind's duties in one epoch.
-type dutyList struct {
-	kind  duty.Kind
-	epoch duty.Epoch
-}
-
-// noteList remembers that a list has come, before it replaces the last one.
-// An empty list of attesters that takes duties away is a withdrawal, and the true list is still to come.
-func (e *Engine) noteList(update Duties) {
-	withdrawn := false
-	if update.Kind == duty.KindAttestation && len(update.Duties) == 0 {
-		attests := func(d duty.Duty) bool { return d.Kind == update.Kind }
-		for s := e.Chain.FirstSlot(update.Epoch); s < e.Chain.FirstSlot(update.Epoch+1); s++ {
-			withdrawn = withdrawn || slices.ContainsFunc(e.duties[s], attests)
-		}
-	}
-	e.listed[dutyList{update.Kind, update.Epoch}] = !withdrawn
-	if update.Kind == duty.KindAttestation {
-		attesters := make([]duty.ValidatorIndex, len(update.Duties))
-		for i, d := range update.Duties {
-			attesters[i] = d.Validator
-		}
-		e.attesters[update.Epoch] = attesters
-	}
 }

@@ -16,15 +16,15 @@ func (e *Engine) OwesDuties() bool {
 	if len(e.slot.submits.actions) > 0 {
 		return true
 	}
-	for _, d := range e.agenda(e.slot.number) {
-		if !d.Kind.Submitted() || d.Kind.Unhurried() || e.past(d.Kind, d.Slot) {
+	for _, d := range e.roster.agenda(e.slot.number) {
+		if !d.Kind.Submitted() || d.Kind.Unhurried() || e.slot.past(d.Kind, d.Slot) {
 			continue
 		}
-		if e.knownUnselected(d) || e.owedNothing(d) {
+		if e.slot.knownUnselected(d) || e.slot.owedNothing(d) {
 			continue
 		}
-		t := e.slot.taskByID[e.instanceOf(d)]
-		if t == nil || !t.done(d.Validator) {
+		t := e.slot.taskOf(d)
+		if t == nil || !t.signing.Done(d.Validator) {
 			return true
 		}
 	}
@@ -32,10 +32,18 @@ func (e *Engine) OwesDuties() bool {
 }
 
 // knownUnselected reports whether a duty is an aggregate or a contribution for which its validator was not selected.
-func (e *Engine) knownUnselected(d duty.Duty) bool {
-	if e.passedOver(d) {
+func (s *slot) knownUnselected(d duty.Duty) bool {
+	if s.groundwork.passedOver(d) {
 		return true
 	}
-	before := e.taskBefore(d)
-	return before != nil && before.done(d.Validator) && !e.hasNeeded(d)
+	before := s.taskBefore(d)
+	return before != nil && before.signing.Done(d.Validator) && !s.hasNeeded(d)
+}
+
+// owedNothing reports whether a duty has come to nothing, for all we know.
+func (s *slot) owedNothing(d duty.Duty) bool {
+	if t := s.taskOf(d); t != nil {
+		return t.rules.owesNothing()
+	}
+	return d.Kind == duty.KindEnvelope
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -23,6 +24,7 @@ func TestOnlyASlotWithManyTasksRestsBetweenSweeps(t *testing.T) {
 	} {
 		e := &Engine{slot: &slot{tasks: make([]*task, c.tasks), sweptAt: swept, nextMilestone: swept.Add(c.milestone)}}
 		e.Chain = &duty.Chain{SlotLength: 12 * time.Second, Deadline: 4 * time.Second}
+		e.step = new(instance.Stepper)
 		e.step.Alarm = swept.Add(c.alarm)
 		if got := e.nextSweep().Sub(swept); got != c.want {
 			t.Errorf("%s: the next sweep is after %v, not %v", c.name, got, c.want)

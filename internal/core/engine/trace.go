@@ -56,19 +56,19 @@ func (e *Engine) settle(until time.Time) {
 	last, _ := e.Chain.SlotAt(until)
 	last = min(last, e.slot.number)
 	for s := max(first, last-min(known, last)); s <= last; s++ {
-		for _, d := range e.agenda(s) {
+		for _, d := range e.roster.agenda(s) {
 			if due := e.Chain.DueAt(d); !d.Kind.Submitted() || !due.After(e.settled) || due.After(until) {
 				continue
 			}
 			if _, sums := d.Kind.SumsUp(); sums {
-				if _, selected := e.needed(d); !selected {
+				if _, selected := e.slot.needed(d); !selected {
 					continue
 				}
 			}
-			if e.owedNothing(d) {
+			if e.slot.owedNothing(d) {
 				continue
 			}
-			traces = append(traces, e.dutyTrace(d))
+			traces = append(traces, e.slot.dutyTrace(d))
 		}
 	}
 	e.settled = until
@@ -77,61 +77,39 @@ func (e *Engine) settle(until time.Time) {
 	}
 }
 
-func (e *Engine) dutyTrace(d duty.Duty) DutyTrace {
-	trace := DutyTrace{Duty: d, Pool: e.validatorOf(d).Pool}
-	t := e.slot.taskByID[e.instanceOf(d)]
-	trace.Done = t != nil && t.done(d.Validator)
+func (s *slot) dutyTrace(d duty.Duty) DutyTrace {
+	trace := DutyTrace{Duty: d, Pool: s.roster.validatorOf(d).Pool}
+	t := s.taskOf(d)
+	trace.Done = t != nil && t.signing.Done(d.Validator)
 	if !trace.Done {
-		if before := e.taskBefore(d); before != nil && d.Kind == duty.KindProposal && !e.hasNeeded(d) {
+		if before := s.taskBefore(d); before != nil && d.Kind == duty.KindProposal && !s.hasNeeded(d) {
 			t = before // the proposal got no further than its RANDAO reveal
 		}
-		trace.Failure = e.failure(t, d)
+		trace.Failure = s.gate.failure(d)
 	}
 	if t == nil {
 		trace.Trace = new(TaskTrace)
 		return trace
 	}
 	trace.Trace = t.Trace
-	if d.Kind == duty.KindProposal && t.value != nil {
-		t.Trace.Earnings = duty.EarningsOf(t.value, t.whole(), t.own)
-	}
-	if t.value != nil && t.whole() == nil {
-		t.Trace.Collecting = false // the block body never came, so the signature was not ours to submit
-	}
-	if d.Kind == duty.KindEnvelope && t.value == nil {
-		t.Trace.Collecting = false // likewise, or its block never came
-	}
-	if t.agreement != nil {
-		t.Trace.Round = uint8(t.agreement.Round())
-	}
 	progress := t.signing.Progress(d.Validator)
 	trace.Released, trace.Combined, trace.Unsynced = progress.Released, progress.Combined, progress.Unsynced
+	if !trace.Done && progress.Begun {
+		trace.Failure.Lacking, trace.Failure.Refusal = t.signing.Failure(d.Validator)
+	}
+	t.rules.describe(&trace)
 	return trace
 }
 
-func (e *Engine) failure(t *task, d duty.Duty) *Failure {
+// failure returns what has kept us from a duty, of all that the gate knows.
+func (g *gate) failure(d duty.Duty) *Failure {
 	begin := toBeginUnanswered
 	if d.Kind.WaitsForHead() {
 		begin = toBegin
 	}
-	f := &Failure{
-		ClockWrong: e.unmet(toWork, d.Slot) != 0,
-		Closed:     e.unmet(toOpenTask, d.Slot) != 0,
-		NotBegun:   e.unmet(begin, d.Slot) != 0,
+	return &Failure{
+		ClockWrong: g.unmet(toWork, d.Slot) != 0,
+		Closed:     g.unmet(toOpenTask, d.Slot) != 0,
+		NotBegun:   g.unmet(begin, d.Slot) != 0,
 	}
-	if t == nil {
-		return f
-	}
-	if t.agreement != nil {
-		f.Misfit = t.agreement.Misfit()
-	}
-	if answer := e.slot.fetches[e.fetchKeyOf(t)]; answer != nil {
-		f.Beacon = answer.err
-	}
-	if t.signing.Progress(d.Validator).Begun {
-		f.Lacking, f.Refusal = t.signing.Failure(d.Validator)
-	} else if t.own != nil {
-		f.Refusal = e.Guard.Allows(e.validatorOf(d), d.Slot, t.own.Message())
-	}
-	return f
 }

@@ -23,10 +23,10 @@ func (e *Engine) Upcoming() Upcoming {
 	if e.slot == nil {
 		return u
 	}
-	for slot, duties := range e.duties {
+	for slot, duties := range e.roster.duties {
 		for _, d := range duties {
 			switch {
-			case slot < e.slot.number || e.validatorOf(d) == nil:
+			case slot < e.slot.number || e.roster.validatorOf(d) == nil:
 			case d.Kind == duty.KindProposal:
 				u.Proposals = append(u.Proposals, d)
 			case d.Kind == duty.KindSyncMessage:
@@ -36,8 +36,8 @@ func (e *Engine) Upcoming() Upcoming {
 	}
 	slices.SortFunc(u.Proposals, func(a, b duty.Duty) int { return cmp.Compare(a.Slot, b.Slot) })
 	epoch := e.Chain.EpochOf(e.slot.number)
-	u.Inactive = e.inactive(epoch)
-	for e.listed[dutyList{duty.KindProposal, epoch}] {
+	u.Inactive = e.roster.inactive(epoch)
+	for e.roster.listed[dutyList{duty.KindProposal, epoch}] {
 		epoch++
 	}
 	u.ProposalsKnownUntil = max(e.slot.number, e.Chain.FirstSlot(epoch))
@@ -45,15 +45,15 @@ func (e *Engine) Upcoming() Upcoming {
 }
 
 // inactive finds none while this epoch's attesters are unknown.
-func (e *Engine) inactive(epoch duty.Epoch) map[duty.ValidatorIndex]bool {
-	if !e.listed[dutyList{duty.KindAttestation, epoch}] {
+func (r *roster) inactive(epoch duty.Epoch) map[duty.ValidatorIndex]bool {
+	if !r.listed[dutyList{duty.KindAttestation, epoch}] {
 		return nil
 	}
 	inactive := map[duty.ValidatorIndex]bool{}
-	for _, v := range e.Cluster.Validators() {
+	for _, v := range r.cfg.Cluster.Validators() {
 		inactive[v.Index] = true
 	}
-	for _, index := range slices.Concat(e.attesters[epoch], e.attesters[epoch+1]) {
+	for _, index := range slices.Concat(r.attesters[epoch], r.attesters[epoch+1]) {
 		delete(inactive, index)
 	}
 	return inactive
