@@ -35,7 +35,9 @@ func (a *agreedRules) setQuery(needed tbls.Signature, about duty.Root) {
 func (a *agreedRules) fetch(extraWait time.Duration, ask bool) *fetch {
 	a.answer = a.slot.fetcher.fetchOf(fetchKey{a.query, extraWait}, a.Duties[0])
 	if ask {
-		a.slot.fetcher.request(a.answer)
+		if retryAt := a.slot.fetcher.request(a.answer); !retryAt.IsZero() {
+			a.WakeAt(retryAt)
+		}
 	}
 	if a.own = a.answer.view.Own; a.own != nil {
 		a.Mark(&a.Trace.Fetched)

@@ -28,8 +28,19 @@ func (e *Engine) taskDoing(d duty.Duty) *task {
 }
 
 func (e *Engine) onFetched(answer Fetched) {
-	if e.slot != nil && e.slot.fetcher.hear(answer) {
-		e.slot.advanceAll()
+	if e.slot == nil {
+		return
+	}
+	switch f := e.slot.fetcher.hear(answer); {
+	case f == nil:
+	case f.duty.Kind == duty.KindAttestation:
+		e.slot.advanceAll() // the answer may be our only word of the head
+	case f.duty.Kind.Observed():
+		e.slot.advanceKind(f.duty.Kind) // all committees share the answer
+	default:
+		if t := e.taskDoing(f.duty); t != nil {
+			t.advance()
+		}
 	}
 }
 

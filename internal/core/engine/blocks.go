@@ -115,9 +115,7 @@ func (b *blockRules) Use(signed duty.Signed) {
 		return // the members that hold the block body submit it. So will we, if it comes
 	}
 	b.submit(signed, whole)
-	if _, hasBid := b.value.(*duty.BidOutline); hasBid {
-		b.WakeAt(b.Now.Wall) // an envelope may wait for this block
-	}
+	b.slot.wake(signed.Duty.As(duty.KindEnvelope)) // which may wait for this block
 }
 
 func (b *blockRules) describe(trace *DutyTrace) {

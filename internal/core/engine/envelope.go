@@ -41,7 +41,7 @@ func envelopeOf(block duty.Value) duty.Message {
 }
 
 // Use leaves the signature to conclude.
-func (e *envelopeRules) Use(duty.Signed) { e.WakeAt(e.Now.Wall) }
+func (e *envelopeRules) Use(duty.Signed) { e.Wake() }
 
 // conclude submits the envelope once we hold it, have its signature, and our node has been given its block.
 // A node refuses an envelope whose block it lacks.

@@ -49,6 +49,7 @@ func (r *fetcher) drop(isOver func(duty.Query) bool) {
 // ends, or to carry the data over. The first two are asked for after the deadline too.
 // A member that has started late in a slot can then adopt before the next.
 func (s *slot) fetchAhead() {
+	s.askAheadAt = time.Time{}
 	endsEpoch := s.cfg.Chain.EpochOf(s.number+1) != s.cfg.Chain.EpochOf(s.number)
 	wantsHead := endsEpoch && s.heads.Latest().Root == duty.Root{} && len(s.cfg.Cluster.Validators()) > 0
 	wanted := s.recovery.WantsSource() || wantsHead || s.attestsNext && !s.over
@@ -58,7 +59,7 @@ func (s *slot) fetchAhead() {
 	d := duty.Duty{Kind: duty.KindAttestation, Slot: s.number}
 	f := s.fetcher.fetchOf(fetchKey{Query: s.cfg.Chain.NewQuery(d, duty.ProposerConfig{}, tbls.Signature{}, duty.Root{})}, d)
 	if f.view.Own == nil { // only an undecided task needs a second answer
-		s.fetcher.request(f)
+		s.askAheadAt = s.fetcher.request(f)
 	}
 }
 
@@ -70,21 +71,22 @@ func (r *fetcher) fetchOf(key fetchKey, d duty.Duty) *fetch {
 }
 
 // request sends a query, unless its answer stands, or it is under way, has only just failed, or would be too early.
-func (r *fetcher) request(f *fetch) {
+// It returns when to try again after such a failure, or else zero.
+func (r *fetcher) request(f *fetch) (retryAt time.Time) {
 	if r.asking[f.view.Query] != nil || f.view.Own != nil && !r.targetMayBeOrphaned(f) {
-		return
+		return time.Time{}
 	}
 	if !r.step.Reached(f.retryAt) {
-		r.step.WakeAt(f.retryAt)
-		return
+		return f.retryAt
 	}
 	f.hadBlock = r.heads.Latest().Slot >= f.view.Slot
 	if f.view.Kind.WaitsForHead() && !f.hadBlock && !r.gate.may(toAskWithoutBlock) {
-		return
+		return time.Time{}
 	}
 	f.askedAt = r.step.Now.Wall
 	r.asking[f.view.Query] = f
 	r.step.Do(Fetch{f.view.Query})
+	return time.Time{}
 }
 
 // targetMayBeOrphaned reports whether the slot's block has come since we asked, and may have replaced our target.
@@ -113,11 +115,11 @@ func (r *fetcher) checkAnswer(f *fetch, value duty.Value) error {
 	return agreement.CheckValue(r.cfg.Chain, value, duty.View{Query: f.view.Query, Own: value}, f.duty)
 }
 
-// hear takes an answer, and reports whether we have waited for it.
-func (r *fetcher) hear(answer Fetched) (awaited bool) {
+// hear takes an answer, and returns the fetch that has waited for it, or nil.
+func (r *fetcher) hear(answer Fetched) *fetch {
 	f := r.asking[answer.Query]
 	if f == nil {
-		return false
+		return nil
 	}
 	delete(r.asking, answer.Query)
 	if f.view.Kind == duty.KindProposal {
@@ -125,7 +127,7 @@ func (r *fetcher) hear(answer Fetched) (awaited bool) {
 	}
 	if f.view.Own != nil {
 		r.onFetchedAgain(f, answer)
-		return true
+		return f
 	}
 	f.err = answer.Err
 	if f.err == nil {
@@ -140,7 +142,7 @@ func (r *fetcher) hear(answer Fetched) (awaited bool) {
 	default:
 		r.takeAnswer(f, answer.Value)
 	}
-	return true
+	return f
 }
 
 // takeAnswer makes a view of an answer that has been checked.

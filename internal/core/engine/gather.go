@@ -11,15 +11,13 @@ import (
 // A slot's votes decide within moments of each other. An fsync or a submission costs as much for one as for all.
 // So the first votes wait a moment for the others, and a slot mostly needs one fsync and one submission.
 
-const (
-	// mostGathered is the most tasks for which that pays. A busier operator's queues make batches by themselves.
-	mostGathered = 64
-)
+// mostGathered is the most tasks for which that pays. A busier operator's queues make batches by themselves.
+const mostGathered = 64
 
 // gathering holds actions that wait for more of their kind.
 type gathering struct {
 	actions []Action
-	until   time.Time
+	until   time.Time // zero while there are none
 }
 
 // gather has a task's action done together with those of the slot's other votes.
@@ -48,11 +46,10 @@ func (s *slot) release(g *gathering, awaited func(*task) bool) {
 		return
 	}
 	if !s.step.Reached(g.until) && slices.ContainsFunc(s.tasks, awaited) {
-		s.step.WakeAt(g.until)
 		return
 	}
 	s.step.Actions = append(s.step.Actions, g.actions...)
-	g.actions = nil
+	*g = gathering{}
 }
 
 // willSign reports whether a task is a vote that has yet to be decided.

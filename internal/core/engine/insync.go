@@ -41,7 +41,7 @@ func (g *gate) askWhetherInSync(question Action) {
 		g.askSyncAt = g.afterFetchPause()
 		g.step.Do(question)
 	}
-	g.step.WakeAt(g.askSyncAt)
+	g.retryBy(g.askSyncAt)
 }
 
 // renewSync asks for a new word once the last is half spent. The request then overlaps the consensus on a block.

@@ -24,6 +24,7 @@ type gate struct {
 	inSync     bool      // a beacon node has said in this slot that it is in sync
 	awaitsSync bool      // a request for a partial waits for a node to say that again
 	askSyncAt  time.Time // when the nodes may be asked that again
+	retryAt    time.Time // when a condition that has held a task up may hold, or zero
 }
 
 func (g *gate) beginSlot(s duty.Slot) {
@@ -84,13 +85,15 @@ func (g *gate) may(act conditions) bool {
 	case unmet&slotBegun != 0:
 		// If the wait is not known, recovery says when to try again.
 		if wait, known := g.recovery.Until(g.present); known {
-			g.step.WakeAt(g.step.Now.Wall.Add(wait))
+			g.retryBy(g.step.Now.Wall.Add(wait))
 		}
 	case unmet&ownClockInSlot != 0:
-		g.step.WakeAt(g.cfg.Chain.Start(g.present))
+		g.retryBy(g.cfg.Chain.Start(g.present))
 	}
 	return unmet == 0
 }
+
+func (g *gate) retryBy(moment time.Time) { g.retryAt = instance.Sooner(g.retryAt, moment) }
 
 // unmet returns those of some conditions that do not hold for a slot. It changes nothing.
 func (g *gate) unmet(wanted conditions, s duty.Slot) (unmet conditions) {

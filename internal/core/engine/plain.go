@@ -55,14 +55,18 @@ func (p plainRules) DeliverHeld(wanted func(wire.TaskFrame) bool) {
 }
 
 // steppingStoneRules are for a signature that another duty needs for its query: a RANDAO reveal or a selection.
-type steppingStoneRules struct{ plainRules }
+type steppingStoneRules struct {
+	plainRules
+	next duty.Kind
+}
 
-func (s steppingStoneRules) Use(duty.Signed) { s.WakeAt(s.Now.Wall) }
+func (s steppingStoneRules) Use(signed duty.Signed) { s.slot.wake(signed.Duty.As(s.next)) }
 
 // earlyRevealRules keep a RANDAO reveal for the next slot.
-type earlyRevealRules struct{ steppingStoneRules }
+type earlyRevealRules struct{ plainRules }
 
-func (e earlyRevealRules) retire() { e.slot.groundwork.keepEarlyReveal(e.task) }
+func (earlyRevealRules) Use(duty.Signed) {}
+func (e earlyRevealRules) retire()       { e.slot.groundwork.keepEarlyReveal(e.task) }
 
 // earlySelectionRules learn in time whether a validator will aggregate.
 type earlySelectionRules struct{ plainRules }

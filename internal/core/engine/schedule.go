@@ -40,7 +40,6 @@ func (s *slot) schedule() {
 		t.rules.reschedule()
 	}
 	s.subscribeLate()
-	s.step.WakeAt(s.nextMilestone)
 	s.advanceAll()
 }
 

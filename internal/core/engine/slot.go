@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/agreement"
-	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -25,7 +24,10 @@ type slot struct {
 	// A milestone is a moment at which a duty opens or is due.
 	lastMilestone time.Time // when the last one was dealt with. Unlike the clock, this never goes back
 	nextMilestone time.Time
-	sweptAt       time.Time // when the alarm last had every task advanced
+
+	waitEndsAt time.Time // zero once the wait for the block is over
+	askAheadAt time.Time // when fetchAhead may try again, or zero
+	catches    uint64    // the stepper's, when the proposals last heard of them
 
 	signs   gathering
 	submits gathering
@@ -60,26 +62,7 @@ func (e *Engine) keepTime() {
 	if e.slot == nil || number > e.slot.number {
 		e.beginSlot(number)
 	}
-	if !e.step.Reached(e.nextSweep()) {
-		return
-	}
-	// Whatever still waits for a moment sets the alarm again.
-	e.step.Alarm = e.slot.nextMilestone
-	e.slot.sweptAt = e.step.Now.Wall
-	e.slot.waitForBlock()
-	e.slot.advanceAll()
-}
-
-// nextSweep returns when the alarm has every task advanced. With thousands of tasks, one of them is always due, and a
-// sweep takes so long that no time would be left for frames. So a slot with many tasks rests between its sweeps.
-func (e *Engine) nextSweep() time.Time {
-	const manyTasks, restPerTask = 256, 20 * time.Microsecond
-	s := e.slot
-	if len(s.tasks) <= manyTasks {
-		return e.step.Alarm
-	}
-	rested := s.sweptAt.Add(min(time.Duration(len(s.tasks))*restPerTask, 2*e.Chain.Span(duty.Grace)))
-	return instance.Later(e.step.Alarm, instance.Earlier(rested, s.nextMilestone))
+	e.slot.wakeDue()
 }
 
 func (e *Engine) beginSlot(number duty.Slot) {
@@ -100,7 +83,7 @@ func (e *Engine) beginSlot(number duty.Slot) {
 		fetcher:       fetcher{&e.parts, map[fetchKey]*fetch{}, map[duty.Query]*fetch{}},
 		voted:         map[wire.Instance]duty.Message{},
 	}
-	e.step.WakeAt(e.step.Now.Wall)
+	e.slot.waitForBlock()
 	clockWentBack := e.settled.After(e.Chain.Start(number + 1))
 	if e.settled.IsZero() || clockWentBack {
 		e.settled = start
@@ -133,6 +116,7 @@ func (s *slot) dropPast() {
 		isPast := s.past(t.ID.Kind, t.ID.Slot)
 		if isPast {
 			delete(s.taskByID, t.ID)
+			t.DropDeadline()
 			t.rules.retire()
 		}
 		return isPast
@@ -145,11 +129,3 @@ func (s *slot) dropPast() {
 
 // taskOf returns the task of one of our duties, or nil.
 func (s *slot) taskOf(d duty.Duty) *task { return s.taskByID[s.roster.instanceOf(d)] }
-
-func (s *slot) advanceAll() {
-	s.fetchAhead()
-	s.warmFarLinks()
-	for _, t := range s.tasks {
-		t.advance()
-	}
-}

@@ -33,7 +33,14 @@ func (r *roster) waitFor(duties []duty.Duty) time.Duration {
 
 // waitForBlock ends the slot's own wait for its block, if the time for that has come.
 func (s *slot) waitForBlock() {
-	s.waitOver = s.waitOver || s.step.Awaited(s.waitEnds(s.cfg.AttestationWait))
+	s.waitEndsAt = s.waitEnds(s.cfg.AttestationWait)
+	if s.waitOver || s.step.Reached(s.waitEndsAt) {
+		s.endWait()
+	}
+}
+
+func (s *slot) endWait() {
+	s.waitOver, s.waitEndsAt = true, time.Time{}
 }
 
 // waitEnds returns when a wait for the slot's block ends. The wait goes by the beacon nodes' clocks.

@@ -31,6 +31,8 @@ type Instance struct {
 	Heard     Places    // the other members that have sent something for this task, and so are alive
 	stirred   time.Time // when the first of those was heard, or zero
 	LastHeard time.Time // when the last of those was first heard, or when the task was made
+
+	alarm alarm
 }
 
 // New returns an instance that begins now.
@@ -39,7 +41,11 @@ func New(s *Stepper, id wire.Instance, c *cluster.Committee, meters Meters, pace
 	for i, id := range c.Members {
 		trace.Members[i].ID = id
 	}
-	return Instance{Stepper: s, ID: id, Committee: c, Meters: meters, Pace: pace, Trace: trace, Began: s.Now.Wall, LastHeard: s.Now.Wall}
+	s.made++
+	return Instance{
+		Stepper: s, ID: id, Committee: c, Meters: meters, Pace: pace, Trace: trace,
+		Began: s.Now.Wall, LastHeard: s.Now.Wall, alarm: alarm{serial: s.made},
+	}
 }
 
 // Places is a set of a committee's members, by their places.

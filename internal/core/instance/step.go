@@ -61,32 +61,19 @@ type Stepper struct {
 	Chain *duty.Chain
 
 	Now      recovery.Instant
-	Alarm    time.Time // when the slot's tasks are next advanced
 	Actions  []Action
 	Counters Counters
 
 	DoubtUntil duty.Slot                        // before this slot, a peer may not have heard of the shares that we have just taken up
 	liedIn     map[cluster.OperatorID]duty.Slot // when each peer was last caught in a lie
+	Catches    uint64                           // counts those times
+
+	sleepers sleepers
+	made     uint64 // counts the instances
 }
 
 // Reached reports whether a moment has come. It changes nothing.
 func (s *Stepper) Reached(moment time.Time) bool { return !s.Now.Wall.Before(moment) }
-
-// WakeAt has the slot's tasks advanced again at a moment, or sooner.
-func (s *Stepper) WakeAt(moment time.Time) {
-	if moment.Before(s.Alarm) {
-		s.Alarm = moment
-	}
-}
-
-// Awaited reports whether a moment has come. If it has not, the slot's tasks are advanced again then.
-func (s *Stepper) Awaited(moment time.Time) bool {
-	if s.Reached(moment) {
-		return true
-	}
-	s.WakeAt(moment)
-	return false
-}
 
 // Do adds an action to the present step.
 func (s *Stepper) Do(a Action) { s.Actions = append(s.Actions, a) }

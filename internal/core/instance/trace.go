@@ -53,6 +53,7 @@ func (in *Instance) Catch(culprit cluster.OperatorID, v *cluster.Validator) {
 			in.liedIn = map[cluster.OperatorID]duty.Slot{}
 		}
 		in.liedIn[culprit] = in.ID.Slot
+		in.Catches++
 		if v.Generation == 0 || in.ID.Slot >= in.DoubtUntil {
 			in.Do(Caught{culprit, v.Pool, in.ID.Slot})
 		}

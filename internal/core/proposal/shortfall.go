@@ -1,6 +1,8 @@
 package proposal
 
 import (
+	"time"
+
 	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
@@ -17,10 +19,11 @@ func (m *Machine) declareShortfall() {
 	f := m.Voters.F()
 	needed := m.body.TimeToReach(f)
 	earliestCall, _ := lastCalls(m.Pace) // liars that claim to be far can bring the last call forward
-	if needed > 0 && !m.fellShort() && m.Now.Wall.Add(needed).After(instance.Later(earliestCall, m.lastCall())) {
+	tooLate := instance.Later(earliestCall, m.lastCall()).Add(time.Nanosecond - needed)
+	if needed > 0 && !m.fellShort() && m.Awaited(tooLate) {
 		m.short = m.short.With(m.OwnPlace())
 		m.Broadcast(m.Committee.Members, &wire.Shortfall{Instance: m.ID})
-		m.WakeAt(m.Now.Wall) // for the round timer
+		m.Wake() // for the round timer
 	}
 }
 

@@ -49,7 +49,7 @@ func (b *blsScheme) request(_ *partialSet, d duty.Duty) (_ slashing.SignRequest,
 
 func (b *blsScheme) refused() {
 	if len(b.waiting) > 0 {
-		b.WakeAt(b.Now.Wall) // a set may wait for this partial
+		b.Wake() // a set may wait for this partial
 	}
 }
 

@@ -77,7 +77,6 @@ func newLeafScheme(m *Machine) *leafScheme {
 
 // The scheme has no spare collector, and never waits for a last partial.
 func (*leafScheme) begin()    {}
-func (*leafScheme) refused()  {}
 func (*leafScheme) keepTime() {}
 
 func (s *leafScheme) tossOf(validator duty.ValidatorIndex, root duty.Root) *toss {
@@ -165,6 +164,17 @@ func (s *leafScheme) waitsForLane() bool {
 	ahead := slices.ContainsFunc(s.desk.lanes[:max(0, slices.Index(s.desk.lanes, s))], isAhead)
 	return ahead && !s.Awaited(s.Pace.Due.Add(-s.Pace.Due.Sub(s.Pace.Opens)/4))
 }
+
+// leaveLane wakes the tasks that may wait for ours to take its leaf.
+func (s *leafScheme) leaveLane() {
+	if at := slices.Index(s.desk.lanes, s); at >= 0 {
+		for _, other := range s.desk.lanes[at+1:] {
+			other.Wake()
+		}
+	}
+}
+
+func (s *leafScheme) refused() { s.leaveLane() }
 
 // offer sends our coin shares for the present message, for each validator that has sent none yet.
 func (s *leafScheme) offer() {
@@ -275,6 +285,9 @@ func (s *leafScheme) request(set *partialSet, d duty.Duty) (_ slashing.SignReque
 		return slashing.SignRequest{}, false
 	}
 	toss := s.tossOf(d.Validator, s.root)
+	if set.err == nil && toss.err != nil {
+		s.leaveLane()
+	}
 	set.err = toss.err
 	if toss.chosen == nil || toss.chosen.opening == nil {
 		return slashing.SignRequest{}, false

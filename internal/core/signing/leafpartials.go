@@ -28,9 +28,7 @@ func (s *leafScheme) release(results []*slashing.SignResult) {
 	for i := range partials {
 		s.take(s.Self, &partials[i])
 	}
-	if s.ID.Kind.Unhurried() {
-		s.WakeAt(s.Now.Wall) // another task may wait for this lane
-	}
+	s.leaveLane()
 }
 
 func (s *leafScheme) receive(from cluster.OperatorID, frame wire.SigningFrame) (taken bool) {

@@ -55,5 +55,5 @@
 // lost, which is excused only if over f members were faulty or lacked its true parent. The rule on heads allows no wrong
 // head at all, but leaves out a committee in which any clock is off. The summary compares the right heads with a plain client's. Three
 // more hold each honest operator to steps of the safety argument: one plan for an epoch over all its images, no partial
-// before its slot, and no start placed too early.
+// before its slot, and no start placed too early. In a third of the seeds, no task may have work and not be due.
 package sim

@@ -32,13 +32,14 @@ const (
 	WrongHead     Check = "wrong-head"      // an untroubled committee named another head than all its nodes had
 	Disagreement  Check = "disagreement"    // honest members decided different values in one instance
 	Missed        Check = "missed"          // an eligible duty did not land, though the network was timely
+	Overslept     Check = "overslept"       // a task had something to do, and nothing would have woken it in time
 	Crash         Check = "crash"           // a panic, or a store that would not open
 )
 
 // Checks lists them all.
 var Checks = []Check{
 	Slashable, Overlap, DoublePartial, ReusedLeaf, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart,
-	Unnoticed, WrongTarget, WrongSource, WrongHead, Disagreement, Missed, Crash,
+	Unnoticed, WrongTarget, WrongSource, WrongHead, Disagreement, Missed, Overslept, Crash,
 }
 
 // Violation is a failed check.
