@@ -26,7 +26,7 @@ No old state is needed. A view from a busy head also needs the beacon node's wor
 | A proof at the finalised block too? | No | It is 64 to 95 blocks old. Reth serves none by default, so a fallback is needed, and a liar would force that |
 | How is a busy head counted? | One more block, which the beacon node names by its slot | A walk of some 48 hashed headers for each head needs no beacon node, but outlasts our patience on a hosted node |
 | A node that refuses proofs? | The log is unread | To believe it then is the bug again |
-| Before a private network's genesis? | Records of time 0 count unproved, if the beacon node says that there is no genesis, or we know none | There is no beacon chain to ask. Such records reach no epoch |
+| Before a private network's genesis? | Records of time 0 count unproved, if the beacon node says that there is no genesis, or we know none, or our clock is before it | There is no beacon chain to ask. Such records reach no epoch |
 
 ## What it costs
 

@@ -138,6 +138,9 @@ func (c *Client) ProveTip(ctx context.Context, lane anchor.Lane, at Block) (anch
 
 // checkPlace fails unless the chain of a vouched head has had at most a block's number of blocks by that block's slot.
 func (c *Client) checkPlace(ctx context.Context, b Block, head Testimony, clock anchor.Clock) error {
+	if head.Witness == nil {
+		return ErrNoWitness
+	}
 	shown, err := head.Witness.ValidPayload(ctx, clock.Slot(b.Time))
 	if err == nil && shown.Hash != b.Hash && b.Number > 0 { // under Gloas, a slot's block vouches for the payload before
 		b, err = c.BlockAt(ctx, b.Number-1)

@@ -23,13 +23,14 @@ type proven struct {
 func (p *pool) prove(ctx context.Context, r *readings, b blocks, needsFinal bool) (_ proven, err error) {
 	result := proven{head: b.head, final: b.final}
 	var finalSlot duty.Slot
-	if genesis := r.final.state.Genesis(); genesis != 0 {
+	// A test network has records before it has a beacon chain. They have time 0, and so reach no epoch.
+	_, isPublic := p.definition.Network.Known()
+	genesis, mayBeEarly := r.final.state.Genesis(), b.head.Time == 0 && !isPublic
+	if isEarly := genesis == 0 || mayBeEarly && p.keeper.Now().Unix() < int64(genesis); !isEarly {
 		witnesses := p.keeper.Witnesses(p.definition.SpecWithGenesis(genesis))
 		result.by, finalSlot, err = execution.Hear(ctx, witnesses, needsFinal, p.patience())
 	}
-	// A test network has records before it has a beacon chain. They have time 0, and so reach no epoch.
-	_, isPublic := p.definition.Network.Known()
-	if hasNotBegun := errors.Is(err, beacon.ErrNoGenesis) && b.head.Time == 0 && !isPublic; err != nil && !hasNotBegun {
+	if hasNotBegun := mayBeEarly && errors.Is(err, beacon.ErrNoGenesis); err != nil && !hasNotBegun {
 		return proven{}, err
 	}
 	if result.by.Witness != nil {

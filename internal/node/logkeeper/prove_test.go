@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -138,6 +139,23 @@ func TestWithNoBeaconNodeNoLogIsRead(t *testing.T) {
 			k := w.startBeside(troubled{w.beaconOf(ledger.Faultless), failure})
 			w.expect(k, 0, 0, NoWitness)
 			w.expectNoView(k)
+		})
+	}
+}
+
+// A real beacon node knows its genesis before that has come, and has no payload yet.
+func TestBeforeAKnownGenesisRecordsOfTime0NeedNoBeaconNode(t *testing.T) {
+	for early, validators := range map[time.Duration]int{0: 0, 11 * testpool.Epoch: 2} {
+		run(t, newTestPool, func(w *world) {
+			w.ledger = ledger.New(ledger.Config{})
+			w.Create(members, 2)
+			for _, record := range w.Sent() {
+				w.ledger.Submit(record.Call())
+			}
+			k := w.start(1, "", func(c *Config) { c.Witnesses, c.Now = nil, func() time.Time { return time.Now().Add(-early) } })
+			if got := k.Final(poolID).Count(); got != validators {
+				w.Errorf("with a clock %v earlier it has %d validators, want %d: %+v", early, got, validators, k.Health())
+			}
 		})
 	}
 }
