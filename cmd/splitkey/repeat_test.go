@@ -140,7 +140,7 @@ func (s *shell) repeatMoves(key string) {
 }
 
 func (s *shell) repeatTerms() {
-	s.twice("rule --spares e GUARDIAN", "in_force=true")
+	s.twice("auto-replace --spares e GUARDIAN", "in_force=true")
 	s.twice("labels a provider=acme GUARDIAN", "hard=[provider]")
 	terms, _ := s.twice("bar a GUARDIAN")
 	if replaced, _ := s.twice("hot-key GUARDIAN --replace " + terms.at("hot_key")); replaced.at("hot_key") == terms.at("hot_key") {

@@ -41,7 +41,7 @@ await_job() {
   expect '.state == "done"' api "/v1/jobs/$1"
 }
 serve() {
-  splitkey pool serve --dir pool --listen "${url#http://}" --api-token-file token --mend --json > serve.json 2>> serve.log &
+  splitkey pool serve --dir pool --listen "${url#http://}" --api-token-file token --auto-replace --json > serve.json 2>> serve.log &
   pids[serve]=$!
   await '.[0].here' api /v1/delegations
 }
@@ -72,7 +72,7 @@ done
 
 echo "2. The guardian delegates, names a spare operator, signs a revocation for later, and leaves."
 expect '.validators == 3' pool delegate --validators 3 --exits 3 --operators alice,bob,carol,dave "${guardian[@]}"
-pool rule --spares erin --after 10s --pause 1h "${guardian[@]}" > /dev/null
+pool auto-replace --spares erin --after 10s --pause 1h "${guardian[@]}" > /dev/null
 pool revoke --all --draft revocation.json > draft.json || expect '.error.code == "needs_guardian"' cat draft.json
 pool sign revocation.json --yes "${guardian[@]}" > /dev/null
 rm guardian.vault guardian.password # yours go into a safe

@@ -19,8 +19,11 @@ func mendFlag(cmd *cobra.Command) *bool {
 	// Replaces dead members and cheats with no guardian: in one run, a dead operator in 357 committees. Off, since it
 	// keeps the hot key in a process that runs unattended. Turn it on once the guardian has signed an auto-replace policy,
 	// with spares that you trust. See journal/decisions/standing-rule.md.
-	return cmd.Flags().Bool("mend", false,
-		"carry out the auto-replace policy (see pool rule). This takes the folder's password, and uses the pool's hot key and its payer")
+	on := cmd.Flags().Bool("auto-replace", false,
+		"carry out the auto-replace policy (see pool auto-replace). This takes the folder's password, and uses the pool's hot key and its payer")
+	cmd.Flags().BoolVar(on, "mend", false, "the name that v0.3.1 shows")
+	cmd.Flags().Lookup("mend").Hidden = true
+	return on
 }
 
 // withMender runs an auto-replacer for as long as serve runs. It asks for the password first, and fails if that is wrong.

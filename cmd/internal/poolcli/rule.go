@@ -13,21 +13,22 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/autoreplace"
 )
 
-const aboutSpares = `Under this rule, whoever has the hot key chooses which spare gets a dead member's seat.
+const aboutSpares = `Under this policy, whoever has the hot key chooses which spare gets a dead member's seat.
 So name only spares that you would seat in any committee.
 A spare that is in league with f members of a committee can get its validator slashed, but learns no key.`
 
 func ruleCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "rule --spares OPERATORS|--withdraw",
-		Short: "Let committees replace a dead or cheating member by themselves",
+		Use:     "auto-replace --spares OPERATORS|--withdraw",
+		Aliases: []string{"rule"}, // v0.3.1 shows that name
+		Short:   "Let committees replace a dead or cheating member by themselves",
 		Long: `Sign an auto-replace policy, or change what the flags name in the present one.
-"pool serve --mend" then carries it out, with no guardian.
-A member is replaced once a threshold of its committee has found it dead, or a cheat, for the rule's time.
-Nobody is replaced in an outage. The rule fills at most f seats of a committee (1 of 4, 2 of 7).
+"pool serve --auto-replace" then carries it out, with no guardian.
+A member is replaced once a threshold of its committee has found it dead, or a cheat, for the policy's time.
+Nobody is replaced in an outage. The policy fills at most f seats of a committee (1 of 4, 2 of 7).
 
 ` + aboutSpares,
-		Example: "  splitkey pool rule --spares erin,frank --after 6h --guardian /media/usb/guardian.vault",
+		Example: "  splitkey pool auto-replace --spares erin,frank --after 6h --guardian /media/usb/guardian.vault",
 		Args:    cobra.NoArgs,
 	}
 	var rule mandate.AutoReplacePolicy
@@ -36,7 +37,7 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 	cmd.Flags().DurationVar(&rule.Pause, "pause", 24*time.Hour, "the least time from one replaced operator to the next")
 	// Takes back what the rule gave to the hot key. Off, since committees then no longer replace members by themselves. Turn it on if
 	// you doubt the hot key or a spare. Its gain was not measured: journal/decisions/standing-rule.md.
-	withdraw := cmd.Flags().Bool("withdraw", false, "end the present rule")
+	withdraw := cmd.Flags().Bool("withdraw", false, "end the present policy")
 	cmd.MarkFlagsMutuallyExclusive("spares", "withdraw")
 	o.mandateFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -70,7 +71,7 @@ Nobody is replaced in an outage. The rule fills at most f seats of a committee (
 			}
 			p.printRule(report)
 			cli.Return(cmd, report)
-			cli.Say(cmd, "%s\nRun `splitkey pool serve --mend` to have the rule carried out.", aboutSpares)
+			cli.Say(cmd, "%s\nRun `splitkey pool serve --auto-replace` to have the policy carried out.", aboutSpares)
 			return nil
 		})
 	}

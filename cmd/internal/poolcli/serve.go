@@ -41,7 +41,7 @@ func serveCommand(o *poolOptions) *cobra.Command {
 		Long: "Watches the operators and the chain until interrupted.\n" +
 			"It needs no password and takes no lock, so other commands can run meanwhile. " +
 			"The folder needs only definition.json.\n" +
-			"Only --mend and --api-token-file take the password and the hot key. They lock the folder during a replacement or a job.",
+			"Only --auto-replace and --api-token-file take the password and the hot key. They lock the folder during a replacement or a job.",
 		Args: cobra.NoArgs,
 	}
 	s := serveOptions{openPort: o.openPort}

@@ -53,7 +53,7 @@ var rows = []row{
 	{line: "replace OP4 GUARDIAN", pays: 3},
 	{line: "resize --all --size 4 GUARDIAN", want: []string{"done=0"}},
 	{line: "resume GUARDIAN", want: []string{"done=0"}},
-	{line: "rule --spares OP5 GUARDIAN", pays: 1},
+	{line: "auto-replace --spares OP5 GUARDIAN", pays: 1},
 	{line: "bar OP1 GUARDIAN", pays: 1, want: []string{"operators.0.barred=true"}},
 	{line: "delegate --validators 5 GUARDIAN", pays: 1},
 	{line: "delegations", want: []string{"delegations.#=1"}},

@@ -41,7 +41,7 @@ func (s Suspect) lines() (lines []string) {
 	if s.ReadyIn > 0 {
 		add(s.Due, fmt.Sprintf("its replacement waits %v for the rule's pause", roundUp(s.ReadyIn)))
 	} else {
-		add(s.Due, "its replacement is due, and `splitkey pool serve --mend` carries that out")
+		add(s.Due, "its replacement is due, and `splitkey pool serve --auto-replace` carries that out")
 	}
 	add(s.Waiting, fmt.Sprintf("its replacement is due in %v", roundUp(s.DueIn)))
 	add(s.Unaccused, "too few members say so to replace it")

@@ -131,7 +131,7 @@ func (m *Replacer) round(ctx context.Context) error {
 	}
 	switch {
 	case !report.InForce:
-		m.show("The auto-replacer waits for an auto-replace policy: see `splitkey pool rule --help`.")
+		m.show("The auto-replacer waits for an auto-replace policy: see `splitkey pool auto-replace --help`.")
 	case report.Outage:
 		m.show("The auto-replacer waits for the end of the outage.")
 	default:

@@ -9,7 +9,7 @@ import (
 )
 
 var errNoSpare = errors.New("no spare that answers, and is no suspect, has a free seat and labels that fit: " +
-	"name more spares with `splitkey pool rule`")
+	"name more spares with `splitkey pool auto-replace`")
 
 // ForSpares returns the pool in which only the auto-replace policy's spares may gain a leaver's seats.
 func (p Pool) ForSpares(leaver cluster.OperatorID) Pool {
