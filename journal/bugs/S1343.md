@@ -1,6 +1,6 @@
 # S1343: an old disk whose clocks are all behind votes again
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Narrowed by [the peers' clocks](../decisions/peer-clocks.md): f other honest members must be as far behind. The rest is open, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **Found by.** A reader of the documents, as a way to slash with no marked test.
 
@@ -15,8 +15,8 @@
 Each input of A and B is then that of run 2: disk, clocks, nodes and peers. So they sign Y, and the key has two votes. A longer wait only moves n. A challenge to the peers gets true answers from a member that is in the same past. To wait for C breaks promise 3 in run 1.
 A TPM shows that the disk is old, but a member with an old disk must sign again too: give runs 1 and 2 old disks.
 
-**In the model,** one such member beside a liar is enough: `allBehind` in `model/keeper` has a double vote after 138,238 states. The model has no consensus, which would make that harder.
+**In the model,** it takes a liar and two honest members that are behind, of which one is restored: `allBehind` in `model/keeper` then has a double vote after 138,238 states. The model has no consensus, which would make that harder.
 
-**Not built.** A start could wait until 2f peers name its epoch as their present one. That would catch one member of four that has gone back alone, and not run 3. It needs a new message, which v0.3.0 does not answer.
+**The bound is tight.** Run 3 has f + 1 honest members behind alike. With fewer, any 2f others include one whose clock is right, and the rule holds. To ask for 2f + 1 would stop run 1. Only a source of time outside the committee could do more, such as a signed answer to a challenge from a public time service. It is one more clock, which run 3 can put back only by breaking its key, and one more thing without which nobody signs. It was not built.
 
-**Test.** Expected to fail: `TestAnOldDiskWhoseClocksAreAllBehindVotesOnce`.
+**Tests.** `TestAnOldDiskWhoseClocksAreAllBehindVotesOnce` and `TestAMemberWhoseClocksAreAllBehindPlansNoEpochThatItsPeersHadReached` pass. Expected to fail: `TestAnOldDiskWhoseClocksAndPeersAreAllBehindVotesOnce`.

@@ -8,6 +8,7 @@ const (
 	unnoticed  flaw = "one member is resumed from a snapshot, and does not notice"
 	allBehind  flaw = "one member starts with all of its clocks in the last epoch"
 
+	fewClocks      flaw = "so it does, and the clocks of 2f-1 other members bear a start out"
 	vouchOwnsEpoch flaw = "a person vouches for any disk, and that gives the start epoch"
 )
 
@@ -18,9 +19,13 @@ func TestWhatEachBrokenAssumptionAllows(t *testing.T) {
 	search(t, "wrong vouches, and two slots", oneEpoch(wrongVouch), safe)
 	search(t, "wrong vouches, and two sources", rules{flaw: wrongVouch, epochs: 2, vouches: true}, safe)
 	search(t, "wrong vouches, and two epochs", rules{flaw: wrongVouch, vouches: true, bare: 3}, surroundVote)
-	for _, f := range []flaw{vouchOwnsEpoch, unnoticed, allBehind} {
+	for _, f := range []flaw{vouchOwnsEpoch, unnoticed, fewClocks} {
 		search(t, string(f), oneEpoch(f), doubleVote)
 	}
+	behind := oneEpoch(allBehind)
+	search(t, string(allBehind), behind, safe)
+	behind.behindToo = 1
+	search(t, string(allBehind)+", as another's are", behind, doubleVote)
 }
 
 func (r *rules) vouchesWrongly() bool { return r.flaw == wrongVouch || r.flaw == vouchOwnsEpoch }
@@ -30,7 +35,16 @@ func (r *rules) goBack(c int8, try attempt) {
 	if r.flaw == unnoticed {
 		try("is resumed from just before its vote", none, func(n *member) { n.stored = 0 })
 	}
-	if r.flaw == allBehind {
-		try("starts as if in the last epoch", none, func(n *member) { r.start(n, c, none); n.owns = c / r.slots })
+	if r.flaw != allBehind && r.flaw != fewClocks {
+		return
 	}
+	agreeing, needed := r.f+r.behindToo, 2*r.f // each liar agrees
+	if r.flaw == fewClocks {
+		needed--
+	}
+	try("starts as if in the last epoch", none, func(n *member) {
+		if r.start(n, c, none); agreeing >= needed {
+			n.owns = c / r.slots
+		}
+	})
 }

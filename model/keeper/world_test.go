@@ -31,6 +31,7 @@ type rules struct {
 	epochs, sources, slots int8 // the last epoch; at most 4; in an epoch, at most 4
 	lag                    int8 // 1: a member may act a slot behind the foremost, and a start slot may lie ahead
 	bare                   int  // honest members with no keeper
+	behindToo              int  // for allBehind: other honest members whose clocks are as far behind
 	plain                  int  // honest members with no TPM, no second machine and no snapshot
 
 	tpm, handover, vouches, generations, failovers, moves bool

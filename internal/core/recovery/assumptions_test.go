@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/known"
 )
@@ -17,8 +18,9 @@ func (o *operator) expectNoSecondVote(s duty.Slot, source duty.Epoch) {
 	}
 }
 
-func TestAnOldDiskWhoseClocksAreAllBehindVotesOnce(t *testing.T) {
-	known.Bug(t, "S1343", "it may vote again in epoch 5")
+// restoredBehind has the operator vote in slot 55, and start from a disk of slot 49 with all of its clocks seven slots behind.
+// So many of its three peers are as far behind, or lie.
+func restoredBehind(t *testing.T, alike cluster.OperatorID) *operator {
 	o := owner(t, 49)
 	old := o.image()
 	o.runTo(55, time.Second)
@@ -27,8 +29,28 @@ func TestAnOldDiskWhoseClocksAreAllBehindVotesOnce(t *testing.T) {
 	behind := 7 * o.chain.SlotLength
 	o.wallAhead, o.nodes[0].ahead = -behind, -behind
 	o.start(old)
+	o.Clock.AwaitPeers()
+	for peer := range cluster.OperatorID(3) {
+		if peer < alike {
+			o.hearsClock(2+peer, -behind)
+		} else {
+			o.hearsClock(2+peer, 0)
+		}
+	}
 	o.run(behind)
+	return o
+}
+
+func TestAnOldDiskWhoseClocksAreAllBehindVotesOnce(t *testing.T) {
+	o := restoredBehind(t, 1)
 	o.expectNoSecondVote(55, 4)
+	o.runTo(67, time.Second) // which is slot 60 by its clocks
+	o.plans(65, 5)
+}
+
+func TestAnOldDiskWhoseClocksAndPeersAreAllBehindVotesOnce(t *testing.T) {
+	known.Bug(t, "S1343", "it may vote again in epoch 5")
+	restoredBehind(t, 2).expectNoSecondVote(55, 4)
 }
 
 // The process carried on after the snapshot, and voted as slot 50 began.

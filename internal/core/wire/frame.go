@@ -55,10 +55,11 @@ import (
 //   - 42, request for words on leaves: the first slot whose word is of use. v0.3.0 drops it as malformed.
 //   - 43, word on leaves: subject; the sender's slot; list of the leaves that it has, and has not used.
 //   - 0x80, key manager: no clock, and one `key manager message` record.
-//   - 0x81, the old log, from a peer of version 10: dropped.
+//   - 0x81, a keeper's token, from a peer of v0.3.1, and the answer to one.
 //   - 0x82, profile: no clock, and one `profile` record.
 //   - 0x83, the view of a start: no clock, and one `start view` record.
 //   - 0x84, absence, only to a peer that has announced it: no clock, and one `absence` record.
+//   - 0x85, the sender's wall clock, only to a peer that has announced it.
 //   - 0x8a, address book: no clock, and one `address book page` record.
 
 const (

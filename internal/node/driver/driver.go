@@ -62,6 +62,8 @@ type Folder struct {
 	Stamps Stamps
 	// RunsTwice reports whether so many peers name a twin that one of them is honest. It may be nil if Stamps is.
 	RunsTwice func() bool
+	// TellsClocks says that HearPeerClock is called for each peer that links. Plans then wait for that.
+	TellsClocks bool
 }
 
 // Driver is one process's driver.
@@ -198,6 +200,16 @@ func (d *Driver) post(event engine.Event) {
 // Receive takes a frame from an authenticated peer. It is called from outside the loop, and may wait until the loop takes the frame.
 func (d *Driver) Receive(from cluster.OperatorID, frame []byte) {
 	d.post(engine.Received{From: from, Frame: frame})
+}
+
+// HearPeerClock takes what a peer's wall clock has just shown. It is called from outside the loop, also before the engine runs.
+func (d *Driver) HearPeerClock(peer cluster.OperatorID, wall time.Time) {
+	told := recovery.Instant{Wall: wall, Mono: d.platform.Now().Mono}
+	d.platform.Post(func() {
+		if d.clock.HearPeer(peer, told); d.Running() {
+			d.tick()
+		}
+	})
 }
 
 // Vouch tells the engine that a person vouches for the disk, and returns the state that shows what came of that.

@@ -60,9 +60,19 @@ func NewTokens(send func(cluster.OperatorID, []byte)) *Tokens {
 
 func frameOf(kind byte, t token) []byte { return slices.Concat([]byte{TokenTag, kind}, t[:]) }
 
+func hasOwnToken(frame []byte) bool { return len(frame) == 2+len(token{}) && frame[1] == ownToken }
+
+// ClockIn returns the wall clock of a frame's sender, if the frame has that sender's own token.
+func ClockIn(frame []byte) (_ time.Time, isOwn bool) {
+	if !hasOwnToken(frame) {
+		return time.Time{}, false
+	}
+	return time.Unix(0, token(frame[2:]).time()), true
+}
+
 // Frame takes a frame with TokenTag, and drops one that has no token of the sender's.
 func (t *Tokens) Frame(from cluster.OperatorID, frame []byte) {
-	if len(frame) != 2+len(token{}) || frame[1] != ownToken {
+	if !hasOwnToken(frame) {
 		return
 	}
 	given := token(frame[2:])

@@ -97,6 +97,9 @@ func (r *review) awaitingPlanFix() string {
 		return "Wait a few slots: it signs once 2f+1 other members confirm their plans."
 	case r.Uncleared > 0:
 		return r.startCheckFix()
+	case r.AwaitsPeerClocks:
+		return "Fewer than 2f other members are linked, and have clocks that are not ahead of ours. Mend the links, " +
+			"and check the time service here and at the beacon nodes: all of our clocks may be behind."
 	case r.NodeSourceLags:
 		return "More than f other members name a later source than our beacon node does. " +
 			"Compare our node with another: either it lags, or theirs follow another chain. Do not vouch."

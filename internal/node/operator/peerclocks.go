@@ -1,0 +1,51 @@
+package operator
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/node/keeper"
+)
+
+// Layout: An operator's clock
+//
+// The frame is the tag 0x85, and the sender's wall clock in Unix nanoseconds (8). It goes to a peer that has announced it:
+// on each new link, after each start, and for each view of a start that comes. A peer of v0.3.1 tells its clock in its token.
+
+const clockTag = 0x85
+
+func (o *operator) tellClock(to cluster.OperatorID) {
+	o.openedLinks().Send(p2p.ID(to), binary.BigEndian.AppendUint64([]byte{clockTag}, uint64(o.Now().UnixNano())))
+}
+
+// checkStart is a driver.Folder.CheckStart. Our clock may have been put right, since that makes a start.
+func (o *operator) checkStart(start recovery.Start) {
+	o.starts.Check(start)
+	go func() { // the list of peers may be locked
+		for peer := range o.shareDB.Contents().Peers {
+			o.tellClock(peer)
+		}
+	}()
+}
+
+// takeView makes up for a lost clock: a peer that has started sends its view until enough members have answered.
+func (o *operator) takeView(from cluster.OperatorID, frame []byte) {
+	o.tellClock(from)
+	o.starts.Frame(from, frame)
+}
+
+func (o *operator) takeClock(from cluster.OperatorID, frame []byte) {
+	if told := frame[1:]; len(told) == 8 {
+		o.driver.HearPeerClock(from, time.Unix(0, int64(binary.BigEndian.Uint64(told))))
+	}
+}
+
+func (o *operator) takeToken(from cluster.OperatorID, frame []byte) {
+	o.tokens.Frame(from, frame)
+	if wall, isOwn := keeper.ClockIn(frame); isOwn {
+		o.driver.HearPeerClock(from, wall)
+	}
+}
