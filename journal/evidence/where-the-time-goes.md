@@ -1,0 +1,75 @@
+# Where the time goes
+
+**2027-01-10 · commits 3fefb753 and 5ab9391b · holds**
+
+**Result:** At full size a stressed duty waits 347 to 468 ms, and the slowest 1% wait 612 to 1,071 ms. The limit is 216 and 516 ms. In the slot's first half second the machine is 86% busy, and the last operators are those that wait for a late node.
+
+## The runs
+
+`scenarios/storm.yaml` unchanged: 600 operators and 40,000 validators, as processes on one AMD EPYC virtual machine of 32 cores with no IFMA. It ran nothing else, but its host did. The commits took turns. The second has no speed work.
+
+    go run ./bench/phases OUT & bin/devnet run scenarios/storm.yaml --out OUT --seed SEED --keys dealer --no-partials
+
+| | 3fefb753 | 5ab9391b | Limit |
+|---|---|---|---|
+| Seeds | 9701, 9702, 9703 | the same | |
+| Stressed p50, ms | 459, 347, 468 | 374, 398, 371 | 216 |
+| Stressed p99, ms | 910, 612, 1,071 | 657, 1,021, 690 | 516 |
+| All eligible duties, p50, ms | 395, 306, 398 | 323, 339, 323 | |
+| Their p99, ms | 866, 571, 1,024 | 625, 961, 646 | |
+| CPU a duty, ms | 25.2, 22.5, 24.5 | 22.3, 23.7, 22.7 | about 1 |
+| Eligible duties missed | 0, 0, 0 | 0, 0, 0 | 0 |
+| Possible duties missed | 87, 0, 11 | 77, 0, 0 | 0 |
+| Set-up, s | 32, 28, 29 | 47, 45, 48 | |
+| The cores' wait for their host, s | 176, 50, 210 | 31, 253, 168 | |
+
+**How the limit is counted.** The wait's is a calculation over 20,000 drawn committees on storm's network, with no CPU and no queue: one member is dead, a fifth of the nodes are 300 ms late, a fetch takes 2 ms and so does signing. A duty then takes three one-way trips: f + 1 sightings, 2f + 1 marks, and 2f + 1 partials.
+The CPU's is a prototype's skeleton of a duty, with its signatures and no network. At 1 ms, a slot's 1,250 duties would take 39 ms of all 32 cores. At 22.5 ms they take 880, part of it outside the rush.
+
+## The phases
+
+Times are ms after the slot's block. An operator has finished a phase once all of its attestations of that slot have. Each figure is the median slot's, and a range spans the six runs. Liars are left out.
+
+| Phase | Half have finished | 90% | The last | Tail | One duty in it: p50 | p99 |
+|---|---|---|---|---|---|---|
+| The node has the block | 11-14 | 306-309 | 344-365 | 38-58 | 10-13 | 323-357 |
+| Fetch the data | 19-26 | 312-316 | 363-404 | 49-88 | 5-7 | 49-134 |
+| Agree | 255-280 | 451-479 | 2,750-2,897 | about 2,400 | 127-139 | 428-461 |
+| Sync the store, and sign | 276-409 | 466-541 | 2,753-2,884 | about 2,300 | 14-70 | 232-602 |
+| Collect | 376-510 | 535-612 | 2,925-3,123 | about 2,500 | 101-109 | 282-457 |
+| Submit | 394-516 | 536-613 | 2,926-3,124 | about 2,500 | 9-10 | 112-140 |
+
+**No duty waits for that tail.** The slowest eligible duty took 746 to 1,301 ms. The very last operators fit the twelve whose frames the scenario holds for 2.5 s, and their committees finish without them.
+
+## Up to the 90%
+
+Until 90% of the operators had signed, the 32 cores were **86 to 88% busy**. The rest is for one operator, from its own timelines and the scheduler's counts.
+
+| What | Measured | How |
+|---|---|---|
+| Computing | 30 to 33 ms a slot | its threads' time on a core, outside the kernel |
+| Sending, receiving and other kernel work | 13 to 16 ms a slot | their time in the kernel |
+| Waiting for a core | 324 to 421 ms a slot | their time in the run queue, summed over threads |
+| Disk | at most 37 to 113 ms a duty | the mean of "sign", which has the fsync, the partial and their queues |
+| Waiting for its node | 58 to 68 ms a duty | the means of the first two phases |
+| Waiting for other members | 246 to 279 ms a duty | the means of "agree" and "collect" |
+
+The scheduler's counts cover whole slots, and not only the rush. The two waits for others include their waits for a core.
+
+## Why the last tenth were last
+
+By the first cause that applies, at the end of "sign":
+
+| Cause | Of the last tenth | Of all |
+|---|---|---|
+| Its own node had the block 300 ms late | 41-50% | 19-20% |
+| Its own frames were slow, or it was cut off | 7-9% | 2% |
+| Its committee needed a later round | 16-20% | 2-3% |
+| Its quorum needed a late or faulty fellow | 22-25% | 27-34% |
+| No fault was in the way | 1-8% | 42-48% |
+
+## What follows
+
+1. **The tail is waiting for late nodes.** They are nearly half of the last tenth, and hold up some of their fellows too. Handing such a node the block addresses that, and less CPU does not.
+2. **The machine is busy.** An operator waits for a core seven to nine times as long as it runs. That is the likely rest of the gap to the limit, and only less work for each duty helps. A real operator has its own cores.
+3. **The bad runs differ in "sign".** Its p99 is 232 to 250 ms in the three runs under 700 ms, and 449 to 602 in the three over 900, while "agree" hardly moves. Those three also waited longest for their host. We suspect the one disk under 600 stores, and have not timed the fsync by itself. Do that before a gain in p99 is claimed from three runs.
