@@ -24,7 +24,7 @@ Of the sources, only Grandine's `validator_attestation_data` and its sync status
 
 **The fragment.** It is stored as `#auth=`, since members on v0.3.1 would otherwise sign other data than the rest. A stored `#0x` is read as data too. With two members of each release that builder has no auth until the policy is set again; its bids were lost before as well.
 
-**Grandine.** First try: excuse an optimistic head only if the node had named that very block as verified in this slot. The proxy still showed CANNOT SIGN at 19 of 401 looks, because a payload that comes before its block's import makes the first event optimistic already. Such a block is valid if its parent's payload is, so it is excused if its parent is the last head that the node verified in full. That takes one request for a header. The excuse ends with the slot, since the next slot's votes and block do rest on that payload.
+**Grandine.** First try: excuse an optimistic head only if the node had named that very block as verified in this slot. The proxy still showed CANNOT SIGN at 19 of 401 looks, because a payload that comes before its block's import makes the first event optimistic already. Such a block is valid if its parent's payload is, so it is excused if its parent is the last head that the node verified in full. That takes one request for a header. The second try made that test only for events, and failed the control at 5 of 386 looks: the sync status can come before the event. Now both take the one test. The excuse ends with the slot, since the next slot's votes and block do rest on that payload.
 Left as it is, in doubt: a block that comes with its payload after a parent whose payload never showed; a node that is polled and was not seen in between; and a command that has no event stream, such as `doctor` or the pool's, which may have to be run again.
 
 **The late policy.** Keeping the old recipient for the slot, and taking only that, needs all members to agree on whether the preferences went out. Taking either needs no agreement: each member allows what it has itself signed first. A longer lead does not help in a stall of finality. Cost: for up to an epoch after members learn of a late change, a leader can choose the former recipient. The audit still calls such a block wrong, since it knows the policy at once; the accounts charge it to whoever had that address. The promise is in memory, so a member that restarts in that epoch takes only the new recipient.

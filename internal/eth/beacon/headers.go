@@ -22,23 +22,32 @@ type Header struct {
 	standsIn    bool // the chain's state gives its slot to one of our validators, who has not proposed it
 }
 
-// readHeader returns the header of a block, which is named by headID, finalizedID, its slot or its root.
-func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
-	r := request{path: "/eth/v1/beacon/headers/" + id}
-	answer, err := callForData[struct {
-		Root   duty.Root
-		Header struct {
-			Message struct {
-				Slot     duty.Slot           `json:"slot,string"`
-				Proposer duty.ValidatorIndex `json:"proposer_index,string"`
-				Parent   duty.Root           `json:"parent_root"`
-			}
+const headersPath = "/eth/v1/beacon/headers/"
+
+type headerAnswer struct {
+	Root   duty.Root
+	Header struct {
+		Message struct {
+			Slot     duty.Slot           `json:"slot,string"`
+			Proposer duty.ValidatorIndex `json:"proposer_index,string"`
+			Parent   duty.Root           `json:"parent_root"`
 		}
-	}](ctx, n, r)
+	}
+}
+
+func (a headerAnswer) header() Header {
+	block := a.Header.Message
+	return Header{Slot: block.Slot, Root: a.Root, Parent: block.Parent, Proposer: block.Proposer}
+}
+
+// readHeader returns the header of a block, which is named by headID, its slot or its root.
+func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
+	r := request{path: headersPath + id}
+	answer, err := callForData[headerAnswer](ctx, n, r)
 	if err != nil {
 		return Header{}, err
 	}
-	block := answer.Header.Message
+	block := answer.header()
 	switch {
 	case answer.Root == duty.Root{}:
 		return Header{}, n.failed(r, errNoData)
@@ -47,7 +56,7 @@ func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
 	case id != headID && id != finalizedID && id != answer.Root.String() && id != fmt.Sprint(block.Slot):
 		return Header{}, n.failed(r, errors.New("the answer is the header of another block"))
 	}
-	return Header{Slot: block.Slot, Root: answer.Root, Parent: block.Parent, Proposer: block.Proposer}, nil
+	return block, nil
 }
 
 // longestHistory bounds a walk back from the head, in slots. A node may name a head as far ahead as it likes.

@@ -63,6 +63,8 @@ type health struct {
 	executed        duty.Root     // the last head that it has verified with its payload
 	preferenceTries int           // see owePreferences
 
+	isOnlyExecuting func(context.Context, duty.Slot) bool // the follower's; nil unless the node is followed
+
 	events Events
 	polled bool // its stream has missed a block, so we ask the node for its head until the stream is prompt again
 }
@@ -120,12 +122,12 @@ func (n *node) checkSync(ctx context.Context) error {
 	}
 	reading := s.Reading(asked, answered)
 	slot := reading.Reached
-	switch verified := n.awaitingPayload(); {
+	switch isOnlyExecuting := n.snapshot().isOnlyExecuting; {
 	case s.Head > maxSlot || slot > maxSlot:
 		return n.failed(r, errors.New("the slot is out of range"))
 	case s.Syncing:
 		err = n.failed(r, fmt.Errorf("%w, at slot %d of %d", errSyncing, s.Head, slot))
-	case s.Optimistic && verified != verifiedBlock{} && verified.slot == s.Head:
+	case s.Optimistic && isOnlyExecuting != nil && isOnlyExecuting(ctx, s.Head):
 		slot = s.Head // its word is good for no later slot
 	case s.Optimistic:
 		err = n.failed(r, errOptimistic)
