@@ -170,6 +170,10 @@ func TestRealTekuRefusesARepeatedEnvelope(t *testing.T) {
 						next.ServeHTTP(w, r)
 					}))
 					o.Nodes[0].Use(virtual.On("/beacon/execution_payload_envelopes", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+						if r.Method == http.MethodGet { // whether the node has imported it
+							next.ServeHTTP(w, r)
+							return
+						}
 						body := string(bodyOf(r))
 						mu.Lock()
 						known := seen[body]
