@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
@@ -71,26 +72,27 @@ type cameFrom struct {
 func (c cameFrom) RemoteAddr() net.Addr { return c.remote }
 
 func TestWhichKnocksAreDoubted(t *testing.T) {
-	tier.RealTime(t)
-	h, drawn, now := peerTwo(1), make([]byte, stampSize), time.Now()
-	direct, own, other := &net.TCPAddr{}, tunnel.Addr{Key: h.key}, tunnel.Addr{Key: tunnel.Key{1}}
-	for name, c := range map[string]struct {
-		stamp   []byte
-		from    net.Addr
-		doubted bool
-	}{
-		"direct":                         {stamp(drawn, nil, now), direct, false},
-		"an hour old":                    {stamp(drawn, nil, now.Add(-time.Hour)), direct, true},
-		"a visit with a second key":      {stamp(drawn, wayOf(other), now), other, false},
-		"in another's tunnel":            {stamp(drawn, wayOf(own), now), other, true},
-		"an earlier build's, direct":     {drawn, direct, true},
-		"an earlier build's, own tunnel": {drawn, own, false},
-	} {
-		exchange := &proofs{other: h, nonces: slices.Concat(drawn, c.stamp)}
-		if got := new(knocks).doubts(&socket{Conn: cameFrom{remote: c.from}}, exchange); got != c.doubted {
-			t.Errorf("%s: doubted is %v", name, got)
+	synctest.Test(t, func(t *testing.T) {
+		h, drawn, now := peerTwo(1), make([]byte, stampSize), time.Now()
+		direct, own, other := &net.TCPAddr{}, tunnel.Addr{Key: h.key}, tunnel.Addr{Key: tunnel.Key{1}}
+		for name, c := range map[string]struct {
+			stamp   []byte
+			from    net.Addr
+			doubted bool
+		}{
+			"direct":                         {stamp(drawn, nil, now), direct, false},
+			"an hour old":                    {stamp(drawn, nil, now.Add(-time.Hour)), direct, true},
+			"a visit with a second key":      {stamp(drawn, wayOf(other), now), other, false},
+			"in another's tunnel":            {stamp(drawn, wayOf(own), now), other, true},
+			"an earlier build's, direct":     {drawn, direct, true},
+			"an earlier build's, own tunnel": {drawn, own, false},
+		} {
+			exchange := &proofs{other: h, nonces: slices.Concat(drawn, c.stamp)}
+			if got := new(knocks).doubts(&socket{Conn: cameFrom{remote: c.from}}, exchange); got != c.doubted {
+				t.Errorf("%s: doubted is %v", name, got)
+			}
 		}
-	}
+	})
 }
 
 // callUnstamped calls as an earlier build does, or an operator whose clock is wrong. Meanwhile its last knock is repeated.

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestAmongThousandsOfPeersThoseNeededSoonestAreLinkedFirst(t *testing.T) {
@@ -83,23 +81,24 @@ func TestAPeerThatAcknowledgesNoDatagramIsFoundSilent(t *testing.T) {
 }
 
 func TestAPacerThatSparesTheProcessorDialsOnlyWhomDutiesNeedSoon(t *testing.T) {
-	tier.RealTime(t)
-	n := &network{pacer: pacer{timeout: realTimeout, running: true}}
-	var dialled []ID
-	for id := range ID(100) {
-		n.pacer.add(t.Context(), pacedDial{id, func() bool {
-			dialled = append(dialled, id)
-			return true
-		}})
-	}
-	for id, in := range map[ID]time.Duration{70: time.Minute, 80: 18 * time.Second, 90: 6 * time.Second} {
-		n.Need(id, time.Now().Add(in))
-	}
-	n.pacer.begin(mostBatch, true)
-	n.pacer.begin(2, false)
-	if !slices.Equal(dialled, []ID{90, 80, 70, 0}) {
-		t.Errorf("it has dialled %v", dialled)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{pacer: pacer{timeout: realTimeout, running: true}}
+		var dialled []ID
+		for id := range ID(100) {
+			n.pacer.add(t.Context(), pacedDial{id, func() bool {
+				dialled = append(dialled, id)
+				return true
+			}})
+		}
+		for id, in := range map[ID]time.Duration{70: time.Minute, 80: 18 * time.Second, 90: 6 * time.Second} {
+			n.Need(id, time.Now().Add(in))
+		}
+		n.pacer.begin(mostBatch, true)
+		n.pacer.begin(2, false)
+		if !slices.Equal(dialled, []ID{90, 80, 70, 0}) {
+			t.Errorf("it has dialled %v", dialled)
+		}
+	})
 }
 
 // BenchmarkTenThousandPeers links over a network in memory, so the time is that of both ends' cryptography.

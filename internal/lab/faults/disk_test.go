@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -88,58 +89,63 @@ func TestPowerCutLeavesOnlyWhatWasSynced(t *testing.T) {
 }
 
 func TestNoDiskFaultMeansTheRealFileSystem(t *testing.T) {
-	tier.RealTime(t)
-	dir := t.TempDir()
-	if fs := ok(during(scenario.Fault{Do: scenario.Slow}).FS(ok(disk.OS(dir)), dir, "unused")); !reflect.DeepEqual(fs, ok(disk.OS(dir))) {
-		t.Errorf("got a %T", fs)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		if fs := ok(during(scenario.Fault{Do: scenario.Slow}).FS(ok(disk.OS(dir)), dir, "unused")); !reflect.DeepEqual(fs, ok(disk.OS(dir))) {
+			t.Errorf("got a %T", fs)
+		}
+	})
 }
 
 func TestFullDiskFailsWritesWhileItLasts(t *testing.T) {
-	tier.RealTime(t)
-	timetable := during(scenario.Fault{Do: scenario.FullDisk})
-	dir := t.TempDir()
-	must(t, Folder{"a": nil}.Write(dir))
-	fs := ok(timetable.FS(ok(disk.OS(dir)), dir, ""))
-	_, errWrite := ok(fs.Append("a")).Write([]byte("text"))
-	_, errCreate := fs.Create("b")
-	if !errors.Is(errWrite, syscall.ENOSPC) || !errors.Is(errCreate, syscall.ENOSPC) {
-		t.Errorf("write: %v; create: %v", errWrite, errCreate)
-	}
-	timetable.over()
-	must(t, disk.Replace(fs, "b", []byte("text")))
+	synctest.Test(t, func(t *testing.T) {
+		timetable := during(scenario.Fault{Do: scenario.FullDisk})
+		dir := t.TempDir()
+		must(t, Folder{"a": nil}.Write(dir))
+		fs := ok(timetable.FS(ok(disk.OS(dir)), dir, ""))
+		_, errWrite := ok(fs.Append("a")).Write([]byte("text"))
+		_, errCreate := fs.Create("b")
+		if !errors.Is(errWrite, syscall.ENOSPC) || !errors.Is(errCreate, syscall.ENOSPC) {
+			t.Errorf("write: %v; create: %v", errWrite, errCreate)
+		}
+		timetable.over()
+		must(t, disk.Replace(fs, "b", []byte("text")))
+	})
 }
 
 func TestOverlappingSlowDisksAddUp(t *testing.T) {
-	tier.RealTime(t)
-	slow := scenario.Fault{Do: scenario.SlowDisk, Details: scenario.Details{DelayMS: 30}}
-	dir := t.TempDir()
-	fs := ok(during(slow, slow).FS(ok(disk.OS(dir)), dir, ""))
-	began := time.Now()
-	must(t, ok(fs.Create("a")).Sync(), fs.SyncDir())
-	if took := time.Since(began); took < 120*time.Millisecond {
-		t.Errorf("two syncs took %v", took)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		slow := scenario.Fault{Do: scenario.SlowDisk, Details: scenario.Details{DelayMS: 30}}
+		dir := t.TempDir()
+		fs := ok(during(slow, slow).FS(ok(disk.OS(dir)), dir, ""))
+		began := time.Now()
+		must(t, ok(fs.Create("a")).Sync(), fs.SyncDir())
+		if took := time.Since(began); took < 120*time.Millisecond {
+			t.Errorf("two syncs took %v", took)
+		}
+	})
 }
 
 func TestDelayEndsASlotAfterItsEvent(t *testing.T) {
-	tier.RealTime(t)
-	timetable := during(scenario.Fault{Do: scenario.Slow, Details: scenario.Details{DelayMS: 5 * hourMS}})
-	if delay := timetable.Delay(scenario.Slow); delay > time.Hour+time.Second || delay < 50*time.Minute {
-		t.Errorf("delay is %v", delay)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		timetable := during(scenario.Fault{Do: scenario.Slow, Details: scenario.Details{DelayMS: 5 * hourMS}})
+		if delay := timetable.Delay(scenario.Slow); delay > time.Hour+time.Second || delay < 50*time.Minute {
+			t.Errorf("delay is %v", delay)
+		}
+	})
 }
 
 func TestClockIsOffOnlyDuringItsEvent(t *testing.T) {
-	tier.RealTime(t)
-	timetable := during(scenario.Fault{Do: scenario.Clock, Details: scenario.Details{OffsetMS: -hourMS}})
-	if behind := time.Since(timetable.Now()); behind.Round(time.Hour) != time.Hour {
-		t.Errorf("during: %v behind", behind)
-	}
-	timetable.over()
-	if behind := time.Since(timetable.Now()); behind.Round(time.Hour) != 0 {
-		t.Errorf("after: %v behind", behind)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		timetable := during(scenario.Fault{Do: scenario.Clock, Details: scenario.Details{OffsetMS: -hourMS}})
+		if behind := time.Since(timetable.Now()); behind.Round(time.Hour) != time.Hour {
+			t.Errorf("during: %v behind", behind)
+		}
+		timetable.over()
+		if behind := time.Since(timetable.Now()); behind.Round(time.Hour) != 0 {
+			t.Errorf("after: %v behind", behind)
+		}
+	})
 }
 
 func TestCorruptAlwaysChangesAFile(t *testing.T) {

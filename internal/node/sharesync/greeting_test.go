@@ -2,13 +2,13 @@ package sharesync
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
-	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // greetedByLarge returns a Syncer with many imported keys, which has greeted operator 2.
@@ -35,29 +35,30 @@ func (h *sentFrames) counts() (sent int) {
 }
 
 func TestLargePeersSendAllCountsOnlyIfTheyDiffer(t *testing.T) {
-	tier.RealTime(t)
-	same := func(*sharedb.CertifiedShare) {}
-	for name, change := range map[string]func(*sharedb.CertifiedShare){
-		"nothing":       same,
-		"a generation":  func(s *sharedb.CertifiedShare) { s.Generation++ },
-		"a rank":        func(s *sharedb.CertifiedShare) { s.Rank++ },
-		"a sharing":     func(s *sharedb.CertifiedShare) { s.Shares = []tbls.PublicKey{{2}} },
-		"a watermark":   func(s *sharedb.CertifiedShare) { s.LowWatermark.Target++ },
-		"an open check": func(s *sharedb.CertifiedShare) { s.Doppelganger.State = sharedb.DoppelgangerChecking },
-	} {
-		y, ours := greetedByLarge(t, same)
-		_, theirs := greetedByLarge(t, change)
-		y.handlePeerEvents([]peerEvent{{2, MessageFormat.Append([]byte{Tag}, theirs.messages[0])}})
-		if sent := ours.counts(); (sent > mostUnsummarised) != (name != "nothing") || len(y.summaries.sentAt) > 0 {
-			t.Errorf("with %s different, we have sent %d counts", name, sent)
+	synctest.Test(t, func(t *testing.T) {
+		same := func(*sharedb.CertifiedShare) {}
+		for name, change := range map[string]func(*sharedb.CertifiedShare){
+			"nothing":       same,
+			"a generation":  func(s *sharedb.CertifiedShare) { s.Generation++ },
+			"a rank":        func(s *sharedb.CertifiedShare) { s.Rank++ },
+			"a sharing":     func(s *sharedb.CertifiedShare) { s.Shares = []tbls.PublicKey{{2}} },
+			"a watermark":   func(s *sharedb.CertifiedShare) { s.LowWatermark.Target++ },
+			"an open check": func(s *sharedb.CertifiedShare) { s.Doppelganger.State = sharedb.DoppelgangerChecking },
+		} {
+			y, ours := greetedByLarge(t, same)
+			_, theirs := greetedByLarge(t, change)
+			y.handlePeerEvents([]peerEvent{{2, MessageFormat.Append([]byte{Tag}, theirs.messages[0])}})
+			if sent := ours.counts(); (sent > mostUnsummarised) != (name != "nothing") || len(y.summaries.sentAt) > 0 {
+				t.Errorf("with %s different, we have sent %d counts", name, sent)
+			}
 		}
-	}
 
-	y, ours := greetedByLarge(t, same)
-	y.summaries.sentAt[2] = time.Now().Add(-summaryPatience)
-	if y.syncWithPeers(); ours.counts() <= mostUnsummarised {
-		t.Errorf("a peer that sends no summary has got %d counts", ours.counts())
-	}
+		y, ours := greetedByLarge(t, same)
+		y.summaries.sentAt[2] = time.Now().Add(-summaryPatience)
+		if y.syncWithPeers(); ours.counts() <= mostUnsummarised {
+			t.Errorf("a peer that sends no summary has got %d counts", ours.counts())
+		}
+	})
 }
 
 func TestAPeerFromAnOldDiskGetsTheCountsWithNoWait(t *testing.T) {
