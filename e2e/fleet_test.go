@@ -64,7 +64,7 @@ func newFleet(t *testing.T, release string) *fleet {
 func newFleetWithNoKeys(t *testing.T, release string) *fleet {
 	tier.Bursts(t)
 	t.Parallel()
-	takeTurnFor(t, walkThroughWork, 5*time.Minute)
+	takeTurn(t, walkThroughWork)
 	f := &fleet{stage: &stage{T: t, dir: t.TempDir(), group: must(machine.NewGroup()), running: map[string]*machine.Process{}}}
 	f.ok(buildEarlierReleases())
 	ports := must(machine.ReservePorts(1 + len(released.Operators)))

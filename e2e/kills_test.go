@@ -68,7 +68,7 @@ const killingStages = 3
 
 func killAtEveryStep(t *testing.T, victims []string, firstTurn int) {
 	t.Parallel()
-	takeTurnFor(t, stageWork, 4*time.Minute)
+	takeTurn(t, stageWork)
 	watched := victims[0]
 	if watched == "pool" {
 		watched = "2"

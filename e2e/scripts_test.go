@@ -126,22 +126,6 @@ const (
 	scriptPatience = 10 * time.Minute // the longest takes three; this only ends one that hangs
 )
 
-// longScripts has the usual lengths of the scripts that must begin early.
-var longScripts = map[string]time.Duration{
-	"store-lost-after-founders-left.sh": 230 * time.Second,
-	"restored-former-members.sh":        200 * time.Second,
-	"former-members-never-erase.sh":     200 * time.Second,
-	"requests-and-izar.sh":              240 * time.Second,
-	"policy-misses-a-committee.sh":      160 * time.Second,
-	"commands-that-reach-nobody.sh":     140 * time.Second,
-	"saves-replace-links.sh":            130 * time.Second,
-	"backup-replaces-later-backup.sh":   120 * time.Second,
-	"refresh-fails-though-done.sh":      100 * time.Second,
-	"store-fails-after-handovers.sh":    100 * time.Second,
-	"ceremony.sh":                       100 * time.Second,
-	"sign-hides-committees.sh":          100 * time.Second,
-}
-
 type script struct {
 	*testing.T
 	file   string
@@ -158,7 +142,7 @@ func awaitScript(t *testing.T, name string, needs ...string) script {
 			t.Skipf("skipped: this needs %s", program)
 		}
 	}
-	takeTurnFor(t, walkThroughWork, max(usualLength, longScripts[name]))
+	takeTurn(t, walkThroughWork)
 	return script{T: t, file: must(filepath.Abs(filepath.Join("testdata", "scripts", name)))}
 }
 

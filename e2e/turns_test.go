@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"cmp"
+	_ "embed"
 	"maps"
 	"path"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -30,8 +32,22 @@ const (
 	stageWork       = 90                   // five operators that restart, and a pool
 )
 
-// usualLength stands for the length of a test that plays no scenario's file.
+// usualLength stands for the length of a test that has no record.
 const usualLength = time.Minute
+
+// lengths has the seconds and the name of each turn in a run of CI. `make times` writes it.
+//
+//go:embed testdata/turns.txt
+var lengths string
+
+func lengthOf(name string) time.Duration {
+	for line := range strings.Lines(lengths) {
+		if seconds, has := strings.CutSuffix(line, " "+name+"\n"); has {
+			return must(time.ParseDuration(seconds + "s"))
+		}
+	}
+	return usualLength
+}
 
 var (
 	allRoom  = int64(roomOfACore * min(runtime.GOMAXPROCS(0), mostCores))
@@ -43,23 +59,21 @@ var (
 //
 // A test that waited while it held room could block all others for good.
 // So only the first call of a test and its subtests counts, and that call must ask for the most.
-func takeTurn(t *testing.T, work int64) { takeTurnFor(t, work, usualLength) }
-
-func takeTurnFor(t *testing.T, work int64, length time.Duration) {
+func takeTurn(t *testing.T, work int64) {
 	for name := t.Name(); name != "."; name = path.Dir(name) {
 		if _, has := haveRoom.Load(name); has {
 			return
 		}
 	}
-	if length <= usualLength {
-		time.Sleep(time.Second / 2) // parallel tests begin together, and the long ones must come to the empty queue first
-	}
+	// Parallel tests begin together, and the long ones must come to the empty queue first.
+	length := lengthOf(t.Name())
+	time.Sleep(max(0, time.Second-length/300))
 	work = min(work, allRoom)
 	<-turns.join(work, length)
 	began := time.Now()
 	haveRoom.Store(t.Name(), true)
 	t.Cleanup(func() {
-		t.Logf("its turn took %d units of room for %.0f s", work, time.Since(began).Seconds())
+		t.Logf("its turn took %d units of room for %.0f s", work, time.Since(began).Seconds()) // lab/testrun reads this
 		haveRoom.Delete(t.Name())
 		turns.leave(work)
 	})
@@ -131,10 +145,7 @@ func TestTheLongestWaitingTestGoesFirstAndNoneOverfillsTheRoom(t *testing.T) {
 }
 
 // takeTurnToPlay is takeTurn for a scenario's file.
-func takeTurnToPlay(t *testing.T, file string) {
-	s := must(scenario.Load(file))
-	takeTurnFor(t, workOf(t, file), time.Duration(s.EndMS())*time.Millisecond)
-}
+func takeTurnToPlay(t *testing.T, file string) { takeTurn(t, workOf(t, file)) }
 
 // workOf reckons the work of a scenario's slot.
 func workOf(t *testing.T, file string) int64 {

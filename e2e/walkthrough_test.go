@@ -118,7 +118,7 @@ func walkThrough(t *testing.T, text string, variables ...string) {
 	if len(steps) == 0 {
 		t.Fatal("it has no commands")
 	}
-	takeTurnFor(t, walkThroughWork, usualLength+time.Duration(len(steps))*25*time.Second)
+	takeTurn(t, walkThroughWork)
 	script := "set -eo pipefail\n"
 	for _, step := range steps {
 		script += "echo " + stepMark + step[1]

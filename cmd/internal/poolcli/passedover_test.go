@@ -7,10 +7,12 @@ import (
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // An order is interrupted, and gas gets too dear for it. Another command follows, and gas then gets cheap again.
 func TestAnOrderThatBlocksPassedOverDoesNotLandAfterTheNextCommand(t *testing.T) {
+	tier.Slow(t)
 	for name, c := range map[string]struct {
 		first        string
 		next         row

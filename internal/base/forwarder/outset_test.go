@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // numbers returns those from first to last.
@@ -17,6 +18,7 @@ func numbers(first, last int) (all []int) {
 
 // Most peers never start, so each operator has many that it could seek through forwarders.
 func TestAPoolThatStartsAtOnceLeavesItsFirstRelaysAlone(t *testing.T) {
+	tier.Slow(t)
 	const started, operators = 30, 100
 	inWorld(t, operators, func(w *world) {
 		everybody := w.pool.Operators

@@ -9,11 +9,13 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tunnel"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // One key opens as many lines as it may, and sends packets to its own lines, which it hardly reads. It stays within its
 // budget. What the forwarder holds for that key must not grow with the number of its lines.
 func TestOneKeysLinesTogetherHoldLittleMemory(t *testing.T) {
+	tier.Slow(t)
 	const lines = 60
 	inWorld(t, 2, func(w *world) {
 		forwarder := w.startForwarders(0)[0]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // deniesAll is a forwarder that says of every key that it has no line.
@@ -43,6 +44,7 @@ func behindLiars(t *testing.T, test func(*world)) {
 }
 
 func TestATunnelOutlivesTheRotatingLinesThatItBeganOn(t *testing.T) {
+	tier.Slow(t)
 	behindLiars(t, func(w *world) {
 		a, b := w.start(24, true), w.start(25, true)
 		time.Sleep(rotationTime + testTimeout)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func deal(t *testing.T, key *SecretKey, n, threshold int) (partials []Partial, keys []PublicKey) {
@@ -22,6 +24,7 @@ func deal(t *testing.T, key *SecretKey, n, threshold int) (partials []Partial, k
 
 // A key has one valid signature on a message, so any other bytes are invalid.
 func TestEverySetOfShares(t *testing.T) {
+	tier.Slow(t)
 	for f := 1; f <= 4; f++ {
 		n, threshold := 3*f+1, 2*f+1
 		t.Run(fmt.Sprint(n), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 const (
@@ -34,6 +35,7 @@ func newVault(t testing.TB, fs disk.FS, cost Cost) (*Vault, []byte) {
 }
 
 func TestAVaultKeepsWhatWasLastSaved(t *testing.T) {
+	tier.Slow(t)
 	fs := memdisk.New()
 	v, first := newVault(t, fs, Strong)
 	must(t, v.Save([]byte(secret)))

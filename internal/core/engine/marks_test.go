@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // marksIn runs a slot, and reports whether a member has marked its vote.
@@ -93,6 +94,7 @@ func loneBlock(t *testing.T, s duty.Slot, early cluster.OperatorID, lag time.Dur
 }
 
 func TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty(t *testing.T) {
+	tier.Slow(t)
 	for _, s := range []duty.Slot{firstSlot + 1, firstSlot + 2, firstSlot + slotsPerEpoch} {
 		t.Run(fmt.Sprint("slot ", s), func(t *testing.T) {
 			t.Parallel()

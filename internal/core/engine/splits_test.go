@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // In an epoch's first slot, each healthy member's node has the slot's block, or is one or two blocks short of it.
@@ -18,6 +19,7 @@ import (
 // One member gets its node's answer only after the others have left the first round.
 // Whichever healthy member leads first, its round must do.
 func TestAnHonestLeaderSettlesAnySplitOfAnEpochsFirstSlot(t *testing.T) {
+	tier.Slow(t)
 	const s = firstSlot + slotsPerEpoch
 	for _, behind := range [][]duty.Slot{{0, 1, 2}, {0, 0, 1}, {0, 0, 1, 1, 0}, {0, 0, 1, 2, 2}} {
 		for turn := range behind {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // firstBegun runs until the machine takes a slot for begun, and returns how long after its true start that is.
@@ -63,6 +64,7 @@ func TestReadingsAreAwaitedOnlyWhereTheyCanWinASlot(t *testing.T) {
 }
 
 func TestASlotHasBegunOnceEveryClockSaysSo(t *testing.T) {
+	tier.Slow(t)
 	for _, test := range []struct {
 		wall        time.Duration
 		nodes       []time.Duration
@@ -157,6 +159,7 @@ func TestEachOfTwoShortSnapshotsIsNoticed(t *testing.T) {
 }
 
 func TestACachedDateHeaderIsNoStart(t *testing.T) {
+	tier.Slow(t)
 	for phase := time.Duration(0); phase < time.Second; phase += 70 * ms {
 		o := newOperator(t, 50, phase)
 		o.roundTrip, o.nodes[0].ages = 4*ms, rand.New(rand.NewPCG(uint64(phase), 0))

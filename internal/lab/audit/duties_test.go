@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestReport(t *testing.T) {
@@ -89,6 +90,7 @@ func TestOnlyValidAndTimelySignaturesLand(t *testing.T) {
 
 // With 196 attestations and 4 proposals, 1% of the duties is 2, and 1% of the attestations under 2.
 func TestOnePercent(t *testing.T) {
+	tier.Slow(t)
 	flawless := newFixture(t, 196, 4, 4)
 	missing := func(validators ...int) func(*fixture) {
 		return func(f *fixture) {

@@ -19,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // extraFiles is the fixture's part for extra duties.
@@ -136,6 +137,7 @@ func spoilt(spoil func(*electra.AggregateAndProof)) func(*fixture) {
 }
 
 func TestExtraDuties(t *testing.T) {
+	tier.Slow(t)
 	unchanged := func(*electra.AggregateAndProof) {}
 	cases := []planted{
 		{"flawless", func(*fixture) {}, nil},

@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // The test chain under Gloas.
@@ -133,6 +134,7 @@ func (f *fixture) voteForOlder(s, headSlot int, index uint64) {
 }
 
 func TestGloas(t *testing.T) {
+	tier.Slow(t)
 	cases := []planted{
 		{"nothing", func(*fixture) {}, nil},
 		{"the old deadline in the record", func(f *fixture) {

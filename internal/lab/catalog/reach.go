@@ -85,10 +85,11 @@ func (m *module) named(d declaration) (functions, methods []declaration) {
 	return functions, methods
 }
 
-// clockUsers are the functions that read the clock, or that open a real socket, whose users have timeouts.
+// clockUsers are the functions that read the clock, or that use a real socket or signal, which others await with timeouts.
 var clockUsers = map[string][]string{
 	"time":              {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"},
 	"context":           {"WithTimeout", "WithTimeoutCause", "WithDeadline", "WithDeadlineCause"},
+	"syscall":           {"Kill"},
 	"net":               {"Listen", "ListenTCP", "ListenUDP", "ListenPacket", "Dial", "DialTimeout"},
 	"net/http/httptest": {"NewServer", "NewTLSServer", "NewUnstartedServer"},
 }

@@ -4,10 +4,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // All witnesses are back from before the others' admission. So they call nobody who has more, and take no call from those.
 func TestAPoolMigratesAlthoughOnlyItsFolderLeadsToTheWholeOldLog(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		runUpgrade(t, 0, func(h *history) {

@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/lab/released"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -31,6 +32,7 @@ func (unfunded) Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKe
 }
 
 func TestAHaltedKeyGetsNoDeposit(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, released.Commits[1], func(r *revival) {
 		r.haltAndStop()

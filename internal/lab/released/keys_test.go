@@ -1,4 +1,4 @@
-package released_test
+package released
 
 import (
 	"archive/zip"
@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,48 +13,22 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/vault"
-	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/tier"
 )
-
-// Deriving the keys of the same stored vaults took three quarters of these tests' time. So they look each one up in this file.
-const keysFile = "testdata/keys.json"
-
-var (
-	realStretch = vault.Stretch
-	storedKeys  map[string][]byte // by keyName
-)
-
-func keyName(password []byte, salt [16]byte, cost vault.Cost) string {
-	return fmt.Sprintf("%x %v %s", salt, cost, password)
-}
-
-func init() {
-	text, err := os.ReadFile(keysFile)
-	if err := errors.Join(err, json.Unmarshal(text, &storedKeys)); err != nil {
-		panic(err)
-	}
-	vault.Stretch = func(password []byte, salt [16]byte, cost vault.Cost) []byte {
-		if key, has := storedKeys[keyName(password, salt, cost)]; has {
-			return key
-		}
-		return realStretch(password, salt, cost)
-	}
-}
 
 // With SPLITKEY_NEW_SAMPLES=1, it adds the keys of new folders.
 func TestTheStoredKeysAreThoseThatTheProgramDerives(t *testing.T) {
 	tier.Slow(t)
 	derived := map[string][]byte{}
-	archives, _ := filepath.Glob("testdata/*.zip")
-	for _, name := range archives {
+	names, _ := filepath.Glob("testdata/*.zip")
+	for _, name := range names {
 		if err := deriveKeysOf(name, derived); err != nil {
 			t.Fatal(name, err)
 		}
 	}
 	if os.Getenv("SPLITKEY_NEW_SAMPLES") != "" {
 		text, err := json.MarshalIndent(derived, "", " ")
-		if err := errors.Join(err, os.WriteFile(keysFile, text, 0o600)); err != nil {
+		if err := errors.Join(err, os.WriteFile("testdata/keys.json", text, 0o600)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -86,9 +59,9 @@ func deriveKeysOf(archive string, derived map[string][]byte) error {
 		if _, err := binary.Decode(rest, binary.BigEndian, &header); err != nil {
 			return err
 		}
-		password := released.Password.Plaintext()
+		password := Password.Plaintext()
 		if strings.HasSuffix(string(line), " guardian") {
-			password = released.GuardianPassword.Plaintext()
+			password = GuardianPassword.Plaintext()
 		}
 		derived[keyName(password, header.Salt, header.Cost)] = realStretch(password, header.Salt, header.Cost)
 	}

@@ -44,6 +44,7 @@ func (b *oldBranch) before(key tbls.PublicKey) oldBranch {
 
 // A takeover has dropped the key's creation and its move. The first committee is restored to between the two.
 func TestAnOpeningThatLacksAGeneratedKeyBringsBackNoFormerMembers(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		runUpgrade(t, 0, func(h *history) {

@@ -8,6 +8,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // migratePastLaterWitnesses has the first witnesses, back from old disks, end the log before the second committee has
@@ -40,16 +41,19 @@ func migratePastLaterWitnesses(t *testing.T, haveNodes bool, alsoLost ...func(*o
 }
 
 func TestLaterWitnessesStopAtAnOpeningThatTheyCannotFold(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	migratePastLaterWitnesses(t, true)
 }
 
 func TestLaterWitnessesWithNoExecutionNodeStopAtAnOpening(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	migratePastLaterWitnesses(t, false)
 }
 
 func TestLaterWitnessesStopAtTheOpeningOfAGuardianThatTheyHaveSeenReplaced(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	migratePastLaterWitnesses(t, true, func(log *oldBranch) {
 		log.order(poollog.Order{Guardian: &manifest.Guardian{Threshold: 1, Keys: []manifest.Key{manifest.KeyOf(testpool.GuardianKey)}}})
@@ -60,6 +64,7 @@ func TestLaterWitnessesStopAtTheOpeningOfAGuardianThatTheyHaveSeenReplaced(t *te
 
 // The drawn upgrades have found this history. The holders of the lost move see the opening, and then get true vouches.
 func TestNoVouchOutlastsAnOpeningThatTheHoldersCannotFold(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) { runUpgrade(t, 21897, (*history).draw) })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poollog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/migration"
@@ -36,6 +37,7 @@ func (r *revival) draftMigration() *coordinator.UnsignedError {
 
 // v0.3.0 has opened the fixture's lane with the hot key of v0.2.0's time, which a thief may have.
 func TestNoHotKeyOfTheOldLogOutlastsASecondMigration(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	for name, migrate := range map[string]func(*revival){
 		"with the guardian": func(r *revival) { r.must(r.tryToMigrate()) },
@@ -84,6 +86,7 @@ func TestNoHotKeyOfTheOldLogOutlastsASecondMigration(t *testing.T) {
 
 // The first run ends after its opening, as it does when it is killed, or when another wallet pays.
 func TestARunThatFinishesAMigrationKeepsItsNewHotKey(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, "943b0e31", func(r *revival) {
 		r.startAll(released.Operators)

@@ -13,12 +13,14 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/oldlog"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/migration"
 )
 
 // A kill of v0.2.0's `pool create` leaves a key in the log whose members have no certificate.
 func TestANewKeyThatTheMigrationCaughtUnfinishedIsGivenUp(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	revive(t, released.Commits[1], func(r *revival) {
 		guardian := testpool.Must(folder.LoadGuardianKey(r.Path("guardian", "guardian.vault"), released.GuardianPassword))

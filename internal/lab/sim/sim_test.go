@@ -338,6 +338,7 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 }
 
 func TestBlocksWhoseBodiesTakeManyPieces(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
 	runSeeds(t, firstBodySeed, 2, 1)
 }

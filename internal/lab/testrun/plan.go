@@ -19,8 +19,8 @@ const (
 	secondsOfACore = 60
 	// A long test ends with a few subtests, so it counts for no more cores than these.
 	mostCores = 4
-	// A package's quick tests are dealt out to a process for each so many CPU-seconds.
-	secondsOfABatch = 40
+	// A package's quick tests are dealt out to a process for each so many seconds.
+	secondsOfABatch = 30
 	// The time of what has no record. A test that took less needs none.
 	usualSeconds = 3
 )
@@ -118,7 +118,7 @@ func (p *planner) size(j job, cores int) []job {
 		j.cores, j.threads, j.key = everyCore, cores, ""
 		return []job{j}
 	}
-	parts := make([]job, min(len(j.tests), cores, 1+int(j.seconds/secondsOfABatch)))
+	parts := make([]job, min(len(j.tests), cores+1, 1+int(j.seconds/secondsOfABatch)))
 	for i := range parts {
 		part := j
 		part.tests, part.seconds = nil, j.seconds/float64(len(parts))
@@ -129,7 +129,7 @@ func (p *planner) size(j job, cores int) []job {
 		part.threads = 1 + min(cores, 1+int(part.seconds/secondsOfACore))
 		part.cores = min(part.threads-1, mostCores)
 		if j.lane != catalog.Busy {
-			part.threads = max(cores, 2)
+			part.cores, part.threads = 1, max(cores, 2)
 		}
 		// Go 1.26's race detector crashes if two goroutines run due timers of one bubble at once (Go's issue 78156).
 		// It goes by the order of events, and needs no second thread.

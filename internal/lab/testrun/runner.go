@@ -23,6 +23,8 @@ import (
 // lessGarbageCollection spares the compiler and the tests much of their time. Real operators run without it, as they do for users.
 const lessGarbageCollection = "GOGC=300"
 
+const eventsFile = "events.json"
+
 // runner builds the packages' tests, and runs their processes.
 type runner struct {
 	cores       int
@@ -42,7 +44,7 @@ func newRunner(logs string, cores int) (r *runner, err error) {
 	if err := os.MkdirAll(logs, 0o750); err != nil {
 		return nil, err
 	}
-	if r.events, err = os.Create(filepath.Join(logs, "events.json")); err != nil {
+	if r.events, err = os.Create(filepath.Join(logs, eventsFile)); err != nil {
 		return nil, err
 	}
 	if r.times, err = os.Create(filepath.Join(logs, timesFile)); err != nil {
@@ -171,6 +173,9 @@ func (r *runner) runOne(ctx context.Context, j job) {
 	r.total.add(t)
 	_, err = r.events.Write(events.Bytes())
 	r.err = errors.Join(r.err, err)
+	if j.lane != catalog.Busy {
+		seconds = time.Since(began).Seconds()
+	}
 	if j.key != "" {
 		_, err = fmt.Fprintf(r.times, "%.1f %s\n", seconds, j.key)
 		r.err = errors.Join(r.err, err)
@@ -183,7 +188,12 @@ func (r *runner) command(ctx context.Context, j job) *exec.Cmd {
 		"-t", "-p", j.dir, r.programs[j.dir], "-test.v=test2json", "-test.paniconexit0", fmt.Sprint("-test.timeout=", *timeout),
 		fmt.Sprint("-test.parallel=", max(j.threads, 8)), // many subtests wait
 	}
-	command := exec.CommandContext(ctx, r.test2json, append(arguments, j.arguments()...)...)
+	// On a crowded machine the short processes give way to the long ones, which would otherwise end alone.
+	niceness := "0"
+	if j.lane == catalog.Busy && j.cores == 1 {
+		niceness = "5"
+	}
+	command := exec.CommandContext(ctx, "nice", slices.Concat([]string{"-n", niceness, r.test2json}, arguments, j.arguments())...)
 	command.Dir, command.Stderr = j.dir, os.Stderr
 	command.Env = slices.Clone(r.environment)
 	if j.dir != endToEnd {

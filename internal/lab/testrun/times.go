@@ -2,10 +2,12 @@ package main
 
 import (
 	_ "embed"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/catalog"
 )
 
-// timesFile has a line for a process: its CPU-seconds, and its key.
+// timesFile has a line for a process: its CPU-seconds, or the seconds that it took if it keeps real time, and its key.
 // The times only decide what begins first and on how many cores. No test is chosen by them.
 const timesFile = "times.txt"
 
@@ -54,5 +56,29 @@ func recordTimes(tests []catalog.Test, folders []string) error {
 			fmt.Fprintf(&text, "%.0f %s\n", times[key], key)
 		}
 	}
-	return os.WriteFile(filepath.Join("internal/lab/testrun", timesFile), []byte(text.String()), 0o600)
+	return errors.Join(os.WriteFile(filepath.Join("internal/lab/testrun", timesFile), []byte(text.String()), 0o600), recordTurns(folders))
+}
+
+var turnLine = regexp.MustCompile(`"Test":"([^"]+)","Output":"[^"]*its turn took \d+ units of room for (\d+) s`)
+
+// recordTurns writes down how long each test of e2e/ held its cores, which orders that package's own queue.
+func recordTurns(folders []string) error {
+	turns := map[string]string{}
+	for _, folder := range folders {
+		events, err := os.ReadFile(filepath.Join(folder, eventsFile))
+		if err != nil {
+			return err
+		}
+		for _, match := range turnLine.FindAllSubmatch(events, -1) {
+			turns[string(match[1])] = string(match[2])
+		}
+	}
+	if len(turns) == 0 {
+		return nil
+	}
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(turns)) {
+		fmt.Fprintln(&text, turns[name], name)
+	}
+	return os.WriteFile(filepath.Join(endToEnd, "testdata/turns.txt"), []byte(text.String()), 0o600)
 }

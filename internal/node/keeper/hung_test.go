@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 func TestASecondSignalEndsAHungWorker(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	f := startKeeper(t, t.TempDir())
 	f.signal(f.nextWorker(), syscall.SIGSTOP)
@@ -16,6 +19,7 @@ func TestASecondSignalEndsAHungWorker(t *testing.T) {
 }
 
 func TestOneSignalEndsAHungWorkerInTheEnd(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	f := startKeeper(t, t.TempDir())
 	f.signal(f.nextWorker(), syscall.SIGSTOP)
@@ -24,6 +28,7 @@ func TestOneSignalEndsAHungWorkerInTheEnd(t *testing.T) {
 }
 
 func TestNoRestartBeginsBesideAPausedKeeper(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	f := startKeeper(t, t.TempDir())
 	f.nextWorker()

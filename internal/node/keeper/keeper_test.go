@@ -153,6 +153,7 @@ func (f *family) endsWith(code int) {
 }
 
 func TestTheStampOutlivesAWorkerButNotItsKeeper(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	dir := t.TempDir()
 	f := startKeeper(t, dir)
@@ -173,6 +174,7 @@ func TestTheStampOutlivesAWorkerButNotItsKeeper(t *testing.T) {
 }
 
 func TestAWorkerEndsWithItsKeeper(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	f := startKeeper(t, t.TempDir())
 	f.signal(f.nextWorker(), syscall.SIGSTOP)
@@ -181,6 +183,7 @@ func TestAWorkerEndsWithItsKeeper(t *testing.T) {
 }
 
 func TestTheKeeperPassesOnSignalsAndExitCodes(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		serves, stopping bool
@@ -237,6 +240,7 @@ func TestAKeeperWhoseNextWorkerCannotStartKeepsTheStampAndTheFolder(t *testing.T
 
 // A restore replaces the lock's file too, so the lock that the keeper holds no longer keeps anybody out.
 func TestAKeeperStartsNoWorkerInAFolderThatWasReplaced(t *testing.T) {
+	tier.RealTime(t)
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "run")
 	first := startKeeper(t, dir)

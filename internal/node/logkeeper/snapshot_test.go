@@ -9,6 +9,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
+	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
 // startBesideManyKeys starts an operator that has a seat in one of the pool's many validators.
@@ -24,6 +25,8 @@ func (w *world) startBesideManyKeys() *running {
 }
 
 func TestDamagedPagesChangeNoVerdict(t *testing.T) {
+	tier.Slow(t)
+	tier.Race(t)
 	early := func(int) int { return 100 }
 	for name, damage := range map[string]func(path string) error{
 		"none":     func(string) error { return nil },
