@@ -74,8 +74,9 @@ func TestEverybodyIsToldThatANodeRefusesLiveness(t *testing.T) {
 		"These members cannot run the doppelganger check: a, b. ")
 	s.ok("pool import --dir p --no-history --keystore-password-file keystore-password keystore.json"+guardianOf("p"),
 		"so the first vote may come in the next")
-	s.fails("pool status --dir p", "1 validator: a cannot run the doppelganger check")
-	s.fails("pool status --dir p", tekusFlag)
+	s.ok("pool status --dir p", "1 validator: a cannot run the doppelganger check")
+	s.ok("pool status --dir p", tekusFlag)
+	s.ok("pool status --dir p", "something needs a look")
 	s.ok("doctor --quick --dir c", "Another node answers them")
 }
 
