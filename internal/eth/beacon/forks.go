@@ -116,11 +116,7 @@ func (h health) leftBehind(other health, ours *duty.Chain, present duty.Slot) bo
 }
 
 // forkAt returns the fork that holds in an epoch by the node's own schedule.
-func (h health) forkAt(ours *duty.Chain, e duty.Epoch) duty.Fork {
-	theirs := duty.Chain{GenesisForkVersion: ours.GenesisForkVersion}
-	theirs.SetForks(h.forks)
-	return theirs.ForkAt(e)
-}
+func (h health) forkAt(ours *duty.Chain, e duty.Epoch) duty.Fork { return ours.ForkAmong(h.forks, e) }
 
 // checkSameFork returns an error if a node is at another fork in an epoch than we are.
 func (n *node) checkSameFork(ours *duty.Chain, e duty.Epoch) error {

@@ -30,10 +30,13 @@ func (c *Chain) Forks() []Fork {
 }
 
 // ForkAt returns the fork that holds in an epoch.
-func (c *Chain) ForkAt(e Epoch) Fork {
+func (c *Chain) ForkAt(e Epoch) Fork { return c.ForkAmong(c.Forks(), e) }
+
+// ForkAmong is ForkAt by another schedule, in any order.
+func (c *Chain) ForkAmong(forks []Fork, e Epoch) Fork {
 	holding := Fork{Version: c.GenesisForkVersion}
-	for _, f := range c.Forks() {
-		if f.Epoch <= e {
+	for _, f := range forks {
+		if holding.Epoch <= f.Epoch && f.Epoch <= e {
 			holding = f
 		}
 	}
