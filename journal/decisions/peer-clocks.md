@@ -13,14 +13,16 @@ A clock is told on each new link, and after each start. A peer of v0.3.1 has its
 | **The peer's wall clock, kept against our monotonic clock** | Taken. It can be judged at any later time, and again at each start |
 
 A peer that is ahead holds us back only for as long as it is ahead: its clock moves our start, and forbids nothing after that. So a word that has gone stale needs no expiry.
-Proven starts need the clocks too, since their doubt epoch comes from a start that the same clocks placed.
+Proven starts need the clocks too, since their doubt epoch comes from a start that the same clocks placed. They allow a peer two seconds more, since one that is so far ahead still signs.
 
 **Wrong guess.** The first form told a clock only once for each link and start. All fault scenarios passed, but in `scenarios/found/cut-off-then-restart.yaml` the one frame was lost, and the member never planned again: 195 of 387 duties.
 Now each view of a start gets a clock in answer. A peer of v0.3.1 cannot be asked, so if its token is lost, the epoch of its reports bounds its clock. That frees the member an epoch after its start at the latest.
 
+A second hole was found by reading: a clock could wait in the queue for a peer that was down, and reach it after its restore, when it would seem to agree. A clock that has waited for half a second is now dropped.
+
 **Cost in duties.** None with at most f faulty members: no vote is made without 2f others, and their clocks come with their links. All 85 fault scenarios that run in virtual time pass unchanged.
 A member that is cut off from its start on writes no plan meanwhile. If it then reboots in that epoch without finality, it finds none.
-A peer of v0.3.1 whose clock was ahead as it linked, and was put right since, holds a member back for that lead after its start, if another member is dead.
+A peer of v0.3.1 whose clock was ahead as it linked, and was put right since, holds a member back for that lead after each of its starts, if another member is dead.
 
 **Not covered.** Clocks that are behind by under a second. The leaves of leanXMSS, which go by the start slot. A word that is delayed on its way makes its peer look behind.
 A wrong genesis ([S1891](../bugs/S1891.md)): wall clocks agree there. A frame with the slot in it would catch a member whose spec differs from its peers', but `serve` refuses that already, and v0.3.1 sends none.

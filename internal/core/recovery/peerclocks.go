@@ -70,7 +70,11 @@ func (m *Machine) peersBearOut(v *cluster.Validator) bool {
 }
 
 func (m *Machine) leavesUs(epoch duty.Epoch, startedAt time.Time) bool {
-	return !startedAt.After(m.since.placedBy) || startedAt.Add(LargestSkew).Before(m.Chain.Start(m.Chain.FirstSlot(epoch)))
+	latest := m.since.placedBy
+	if m.since.provenBy != "" { // it owns its start epoch, which a peer that is ahead by too little for a veto must not cost it
+		latest = latest.Add(vetoBehind)
+	}
+	return !startedAt.After(latest) || startedAt.Add(LargestSkew).Before(m.Chain.Start(m.Chain.FirstSlot(epoch)))
 }
 
 // heedPeerClocks writes the plans that have waited for a peer's word.

@@ -39,7 +39,7 @@ func TestAProvenStartNeedsThePeersClocksToo(t *testing.T) {
 	o.hearsClock(2, time.Minute)
 	o.hearsClock(3, 0)
 	o.refuses(55, 4)
-	o.hearsClock(4, recovery.LargestSkew)
+	o.hearsClock(4, 1900*ms)
 	o.allows(55, 4, nil)
 }
 

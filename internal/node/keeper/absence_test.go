@@ -121,6 +121,12 @@ func TestATPMProvesNoDiskThatLacksATwinsPlan(t *testing.T) {
 			synctest.Wait()
 			return m
 		},
+		"the twin plans with finality and is killed, and we stop": func(m *machine) *machine {
+			m.plans(0, 55, 4)
+			m.twin().plans(0, 65, 5)
+			m.stops()
+			return m
+		},
 		"the twin stops, and we plan": func(m *machine) *machine {
 			twin := m.twin()
 			twin.stops()

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"sync"
@@ -50,6 +51,7 @@ func decodeStamp(c tpm.Contents) (_ stamp, found bool) {
 // chip decides when a TPM is written.
 type chip struct {
 	tpm       TPM
+	blank     tpm.Contents // our own, so that a copy's plan changes the cell even while no stamp is kept
 	current   func() (_ stamp, known bool)
 	noteTwin  func()
 	failure   atomic.Pointer[error] // of the last use
@@ -64,7 +66,9 @@ type chip struct {
 }
 
 func newChip(cell TPM, current func() (stamp, bool), noteTwin func(), leftBlank *atomic.Bool) *chip {
-	return &chip{tpm: cell, current: current, noteTwin: noteTwin, leftBlank: leftBlank, chores: make(chan struct{}, 1)}
+	var blank tpm.Contents
+	_, _ = rand.Read(blank[1:]) // it never fails
+	return &chip{tpm: cell, blank: blank, current: current, noteTwin: noteTwin, leftBlank: leftBlank, chores: make(chan struct{}, 1)}
 }
 
 func (c *chip) fault() error {
@@ -94,7 +98,7 @@ func (c *chip) hold(contents tpm.Contents) error {
 			return err
 		}
 	}
-	c.leftBlank.Store(contents == tpm.Contents{})
+	c.leftBlank.Store(contents == c.blank)
 	return nil
 }
 
@@ -105,7 +109,7 @@ func (c *chip) refresh() error {
 	if err := c.note(c.tpm.Read()); err != nil {
 		return err
 	}
-	if *c.holds != (tpm.Contents{}) {
+	if _, hasStamp := decodeStamp(*c.holds); hasStamp {
 		c.leftBlank.Store(false)
 	}
 	if before != nil && *before != *c.holds {
@@ -114,7 +118,7 @@ func (c *chip) refresh() error {
 	if !c.owesBlank.Load() {
 		return nil
 	}
-	err := c.hold(tpm.Contents{})
+	err := c.hold(c.blank)
 	c.owesBlank.Store(err != nil)
 	return err
 }
@@ -151,7 +155,7 @@ func (c *chip) beforePlans(standsStill bool) error {
 	if standsStill && !c.owesStamp {
 		return c.hold(s.encode())
 	}
-	return c.hold(tpm.Contents{})
+	return c.hold(c.blank)
 }
 
 func (c *chip) run(ctx context.Context) {

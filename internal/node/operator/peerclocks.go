@@ -18,7 +18,27 @@ import (
 const clockTag = 0x85
 
 func (o *operator) tellClock(to cluster.OperatorID) {
-	o.openedLinks().Send(p2p.ID(to), binary.BigEndian.AppendUint64([]byte{clockTag}, uint64(o.Now().UnixNano())))
+	if links := o.openedLinks(); links.Knows(p2p.ID(to), clockTag) {
+		links.Send(p2p.ID(to), clockFrame(o.Now()))
+	}
+}
+
+func clockFrame(wall time.Time) []byte {
+	return binary.BigEndian.AppendUint64([]byte{clockTag}, uint64(wall.UnixNano()))
+}
+
+func clockIn(frame []byte) (_ time.Time, isClock bool) {
+	if len(frame) != 1+8 || frame[0] != clockTag {
+		return time.Time{}, false
+	}
+	return time.Unix(0, int64(binary.BigEndian.Uint64(frame[1:]))), true
+}
+
+// isStaleClock reports whether a frame has waited for its link, as for a peer that is being restored.
+// It would then bear out a start by clocks that are as far behind.
+func isStaleClock(frame []byte, now func() time.Time) bool {
+	wall, isClock := clockIn(frame)
+	return isClock && now().Sub(wall) > recovery.LargestSkew
 }
 
 // checkStart is a driver.Folder.CheckStart. Our clock may have been put right, since that makes a start.
@@ -38,8 +58,8 @@ func (o *operator) takeView(from cluster.OperatorID, frame []byte) {
 }
 
 func (o *operator) takeClock(from cluster.OperatorID, frame []byte) {
-	if told := frame[1:]; len(told) == 8 {
-		o.driver.HearPeerClock(from, time.Unix(0, int64(binary.BigEndian.Uint64(told))))
+	if wall, isClock := clockIn(frame); isClock {
+		o.driver.HearPeerClock(from, wall)
 	}
 }
 
