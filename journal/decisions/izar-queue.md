@@ -40,7 +40,7 @@ With the EIP's bytecode in geth 1.17.12: five requests were written, queued at p
 
 A member's status knew only whether its vault had changed since its last backup. A busy operator would then never count as backed up, so the note of a backup now lists its leanXMSS keys. `check` wants three of four: that many can sign and repair the fourth, and one dead member does not block it. It is the member's own word, and says nothing of where the file lies.
 
-Cost: members on v0.3.1 cannot say, so `check` fails until three have upgraded. Outside scripts that wait for `check` to pass now need a backup first. That is `register()` in the libraries of the cases `izar` and `leaves`.
+Cost: members on v0.3.1 cannot say, so `check` fails until three have upgraded. Outside scripts that wait for `check` to pass now need a backup first. That is `register()` in the libraries of the cases `izar` and `leaves`, which check-passes-a-key-with-no-table, exit-all-passes-over-the-targets, registered-target-cannot-be-renewed, stopped-target-crosses-unseen, top-up-pushes-a-source-out-unseen and the crossings of both libraries call; and plan-targets-a-refused-import. The cure is a `splitkey backup` of each operator after `make_keys`.
 
 ## Contracts as withdrawal addresses
 

@@ -242,7 +242,8 @@ events: [{at: 2.08, for: 5, who: all, do: optimistic}]`)
 // The node says in its sync status that it is optimistic, before its stream has named the block.
 func TestAnExecutingNodeWhoseEventsAreSlowStopsNothing(t *testing.T) {
 	t.Parallel()
-	scenario := gloasDay("slots: 8, gloas_epoch: 0, proposal_share: 0, block_ms: [2500, 2900], payload_ms: [1, 1], dialects: [grandine]")
+	scenario := gloasDay(`slots: 8, gloas_epoch: 0, proposal_share: 0, block_ms: [2500, 2900], import_spread_ms: 50, payload_ms: [1, 1],
+dialects: [grandine]`)
 	options := virtual.Options{Scenario: scenario, Before: func(n *virtual.Network) {
 		for _, o := range n.Operators() {
 			o.Nodes[0].Use(virtual.On("/events", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
@@ -260,14 +261,14 @@ func TestAnExecutingNodeWhoseEventsAreSlowStopsNothing(t *testing.T) {
 	})
 }
 
-// slowHeads holds each event of a head back for 700 ms.
+// slowHeads holds each event of a head back for 1.5 s.
 type slowHeads struct{ http.ResponseWriter }
 
 func (w slowHeads) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w slowHeads) Write(event []byte) (int, error) {
 	if strings.HasPrefix(string(event), "event: head_v2") {
-		time.Sleep(700 * time.Millisecond)
+		time.Sleep(1500 * time.Millisecond)
 	}
 	return w.ResponseWriter.Write(event)
 }
