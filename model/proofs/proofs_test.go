@@ -20,6 +20,7 @@ type rules struct {
 	finalBeyondHead  bool // a head that lags stands for a later final time
 	takesOptimistic  bool
 	takesOwnBid      bool // under Gloas, a bid's own hash counts as a payload of the chain
+	anyImported      bool // under Gloas, any block's own payload counts once it is validated, and not only the head's
 	ownPayloadFinal  bool // under Gloas, the finalised block's payload counts as final
 	finalityOfOthers bool // finality and head may come from two beacon nodes
 }
@@ -90,12 +91,17 @@ func (r rules) read(gloas bool, head *block, finalSlot int, take func(payload)) 
 	if gloas && finalSlot > 0 && !r.ownPayloadFinal {
 		finalSlot--
 	}
+	var candidates []payload
 	for claimed := range slots + 1 { // the slot of the liar's head
 		b := head.at(claimed)
-		vouched := b.own
-		if gloas && !r.takesOwnBid {
-			vouched = b.builtOn
+		if gloas {
+			candidates = append(candidates, b.builtOn)
 		}
+		if !gloas || r.takesOwnBid || !b.unproven && (b == head || r.anyImported) {
+			candidates = append(candidates, b.own)
+		}
+	}
+	for _, vouched := range candidates {
 		states := []lane{vouched.lane}
 		if r.noProof {
 			states = append(states, 0) // of all that it can make up, one will do
@@ -165,6 +171,7 @@ func TestEachControlFails(t *testing.T) {
 		"takesOptimistic":  {rules: rules{takesOptimistic: true}},
 		"finalityOfOthers": {rules: rules{finalityOfOthers: true}},
 		"takesOwnBid":      {rules{takesOwnBid: true}, true},
+		"anyImported":      {rules{anyImported: true}, true},
 		"ownPayloadFinal":  {rules{ownPayloadFinal: true}, true},
 	} {
 		wrong, _ := control.search(control.gloas)

@@ -12,6 +12,7 @@ import (
 type ValidPayload struct {
 	Slot duty.Slot // of the beacon block that shows this
 	Hash duty.Root
+	Bid  duty.Root // under Gloas, the payload that this beacon block has bid for. See HasValidated
 }
 
 // ValidPayload returns the latest payload that the block of a slot, or of AtHead, vouches for. An optimistic node gives none.
@@ -36,9 +37,27 @@ func (p Past) ValidPayload(ctx context.Context, slot duty.Slot) (ValidPayload, e
 	}
 	slot, body, err := p.readBody(ctx, id, rules, slot)
 	if body.Bid != nil {
-		return ValidPayload{slot, body.Bid.Parent}, err
+		return ValidPayload{slot, body.Bid.Parent, body.Bid.Payload}, err
 	}
-	return ValidPayload{slot, body.Payload}, err
+	return ValidPayload{Slot: slot, Hash: body.Payload}, err
+}
+
+// HasValidated reports whether the node has imported the payload that a block has bid for, and is not optimistic about it.
+func (p Past) HasValidated(ctx context.Context, block ValidPayload) bool {
+	ctx, cancel := blameless(ctx)
+	defer cancel()
+	answer, _, err := p.node.call(ctx, request{path: "/eth/v1/beacon/execution_payload_envelopes/" + stateID(block.Slot), limit: maxPastBlock})
+	if err != nil {
+		return false
+	}
+	envelope, err := parseData[struct {
+		Message struct {
+			Payload struct {
+				Hash duty.Root `json:"block_hash"`
+			}
+		}
+	}](answer)
+	return err == nil && envelope.Message.Payload.Hash == block.Bid
 }
 
 // FinalSlot returns the last slot up to which the chain's payloads are final. Under Gloas, the finalised block's own is not.

@@ -21,6 +21,9 @@ func (b blockOfSlot9) RoundTrip(r *http.Request) (*http.Response, error) {
 		data = fmt.Sprintf(`{"message":{"slot":"9","body":{"signed_execution_payload_bid":{"message":`+
 			`{"block_hash":"%v","parent_block_hash":"%v"}}}}}`, duty.Root{1}, duty.Root{2})
 	}
+	if strings.Contains(r.URL.Path, "/execution_payload_envelopes/") {
+		data = fmt.Sprintf(`{"message":{"payload":{"block_hash":"%v"}}}`, duty.Root{1})
+	}
 	answer := httptest.NewRecorder()
 	fmt.Fprintf(answer, `{"execution_optimistic":%v,"data":%s}`, b.optimistic, data)
 	return answer.Result(), nil
@@ -36,7 +39,7 @@ func TestANodeVouchesOnlyForAPayloadThatItHasValidated(t *testing.T) {
 			past := r.client.Pasts()[0]
 			past.node.http.Transport = blockOfSlot9{}
 			payload, final := ok(past.ValidPayload(r.t.Context(), AtHead)), ok(past.FinalSlot(r.t.Context()))
-			if payload != (ValidPayload{9, want.payload}) || final != want.final {
+			if payload.Slot != 9 || payload.Hash != want.payload || final != want.final {
 				t.Errorf("under %s it vouches for %v, and slot %d is final", fork, payload, final)
 			}
 			past.node.http.Transport = blockOfSlot9{optimistic: true}
@@ -45,4 +48,19 @@ func TestANodeVouchesOnlyForAPayloadThatItHasValidated(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABidCountsOnlyOnceItsOwnPayloadIsValidated(t *testing.T) {
+	several(t, 1, func(r *rig) {
+		ok(r.client.Chain(r.t.Context())).SetForks([]duty.Fork{{Name: duty.Gloas}})
+		past := r.client.Pasts()[0]
+		past.node.http.Transport = blockOfSlot9{}
+		head := ok(past.ValidPayload(r.t.Context(), AtHead))
+		if !past.HasValidated(r.t.Context(), head) || past.HasValidated(r.t.Context(), ValidPayload{Slot: 9, Bid: duty.Root{3}}) {
+			t.Errorf("the envelope counts for another bid than %v, or not for that one", head.Bid)
+		}
+		if past.node.http.Transport = (blockOfSlot9{optimistic: true}); past.HasValidated(r.t.Context(), head) {
+			t.Error("an optimistic node's envelope counts")
+		}
+	})
 }

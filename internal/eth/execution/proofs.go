@@ -31,6 +31,8 @@ type Witness interface {
 	FinalSlot(context.Context) (duty.Slot, error)
 	// ValidPayload returns the latest payload that the block of a slot, or of beacon.AtHead, shows to be valid and the chain's.
 	ValidPayload(context.Context, duty.Slot) (beacon.ValidPayload, error)
+	// HasValidated reports whether the payload that a block has bid for is known to be valid too.
+	HasValidated(context.Context, beacon.ValidPayload) bool
 }
 
 // Witnesses returns a client's nodes, the best first.
@@ -73,8 +75,12 @@ func Hear(ctx context.Context, witnesses []Witness, needsFinal bool, patience ti
 }
 
 // Vouched returns the latest block that a witness vouches for, given the node's head and the witness's word on its own.
-// That is the head, unless one of the two is behind, or Gloas has come.
+// That is the head, unless one of the two is behind, or the beacon node has yet to validate the payload of its head's bid.
 func (c *Client) Vouched(ctx context.Context, head Block, by Testimony, clock anchor.Clock) (_ Block, _ Testimony, err error) {
+	// Only the head's: a later block may have left an earlier one's payload out, and finality never reaches the head's.
+	if by.Bid == head.Hash && by.Witness.HasValidated(ctx, by.ValidPayload) {
+		return head, by, nil
+	}
 	if slot := clock.Slot(head.ownTime); by.Hash != head.Hash && by.Slot > slot {
 		if by.ValidPayload, err = by.Witness.ValidPayload(ctx, slot); err != nil {
 			return Block{}, by, fmt.Errorf("execution node %s: %w: its head is of slot %d: %w", c.Name(), ErrNoProof, slot, err)

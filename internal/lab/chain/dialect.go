@@ -3,7 +3,11 @@ package chain
 import (
 	"crypto/sha256"
 	"net/http"
+	"strings"
 	"sync"
+
+	"github.com/attestantio/go-eth2-client/spec/gloas"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -131,14 +135,40 @@ func (s *server) answersRepeats() bool {
 	return false
 }
 
-// importedEnvelope knows only the latest envelope of ours, by its block's root. It gives that in Gloas's form under every fork.
+// pastEnvelope answers for a slot. Its payload is empty, and has the hash by which the ledger knows it.
+func (s *server) pastEnvelope(c *call) error {
+	b, err := s.namedBlock(c)
+	if err != nil {
+		return err
+	}
+	if !s.world.underGloas(b.slot) || !c.view.hasPayload(b) {
+		return errNoEnvelope
+	}
+	payload := buildPayload(&gloas.ExecutionPayloadBid{Slot: phase0.Slot(b.slot)}, 0, noiseFrom(b.root))
+	payload.BlockHash = s.payloadHash(c.view, b)
+	return s.sendEnvelope(c, &gloas.SignedExecutionPayloadEnvelope{
+		Message: &gloas.ExecutionPayloadEnvelope{Payload: payload, ExecutionRequests: noRequests(), BeaconBlockRoot: phase0.Root(b.root)},
+	})
+}
+
+var errNoEnvelope = &apiError{Code: http.StatusNotFound, Message: "the node has no such envelope"}
+
+// importedEnvelope knows only the latest envelope of ours by its block's root.
 func (s *server) importedEnvelope(c *call) error {
+	if !strings.HasPrefix(c.request.PathValue("block"), "0x") {
+		return s.pastEnvelope(c)
+	}
 	s.gossip.mu.Lock()
 	block, envelope := s.gossip.block, s.gossip.envelope
 	s.gossip.mu.Unlock()
 	if envelope == nil || c.request.PathValue("block") != block.String() || s.proposals.blockAt(c.view, block) == nil {
-		return &apiError{Code: http.StatusNotFound, Message: "the node has no such envelope"}
+		return errNoEnvelope
 	}
+	return s.sendEnvelope(c, envelope)
+}
+
+// sendEnvelope gives Gloas's form under every fork.
+func (s *server) sendEnvelope(c *call, envelope encodable) error {
 	fork := s.forkName(c.view.slot)
 	c.Header().Set(versionHeader, fork)
 	return c.sendEncoded(envelope, object{"version": fork, "execution_optimistic": false, "finalized": false})

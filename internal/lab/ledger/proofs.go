@@ -116,3 +116,6 @@ func (w witness) ValidPayload(_ context.Context, slot duty.Slot) (beacon.ValidPa
 	}
 	return beacon.ValidPayload{Slot: b.slot, Hash: b.hash}, nil
 }
+
+// HasValidated is never true, since this witness's blocks have no bids.
+func (witness) HasValidated(context.Context, beacon.ValidPayload) bool { return false }
