@@ -28,3 +28,6 @@ The review counts the verdicts that it gets anyway, so the status and the guard 
 |---|---|
 | 100,000 drawn ones of one guard, with 24 million verdicts. The rarest of the eight reasons came 865,590 times | 0 |
 | All tests of `core/slashing` and `core/recovery`, with their drawn histories | 0 |
+| The simulation, on the first 10 seeds of each range: 140 runs. They reach four of the eight reasons | 0 |
+
+The patch applies to the commit "Give the start check a named verdict". The ten planted bugs of this rule were moved to the new code, and each is still caught.

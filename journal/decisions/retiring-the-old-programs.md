@@ -58,3 +58,26 @@ Its share is not ended, and the status names it.
 
 S515 is fixed. M180, M422, M1040, M1600 and M1702 are closed only because their loss is now the rule.
 Members on v0.3.1 keep the bugs of that release until they upgrade, and a v0.2.0 that nobody answers still signs (S545). C1894 and M421 are unchanged.
+
+## What was run
+
+| Check | Result |
+|---|---|
+| `make upgrade-histories HISTORIES=300`, with no excuse for fresh images any more | All pass: no vote before the opening, by a halted key, or by two committees. In seeds 1 and 171 no key votes in the end, since every copy of the old log was lost to a restore, and the history runs no `pool resume` |
+| Real programs: a pool of v0.1.0, through v0.2.0 | No vote in three epochs before the migration, and every attestation afterwards |
+| Real programs: three images of v0.2.0, restored after the migration | They sign for 0 of 32 keys |
+| Real programs: 256 keys, a takeover, and one witness given up | 3,582 of 3,582 attestations from the migration on. A first run shared its four cores with three other fleets, a build and the simulation, and landed 3,837 of 3,838 |
+
+**A wrong guess.** We took the operator's own concern for enough. But its answer to the pool's survey still looked like that of a member that signs, so `pool status` could count an unmigrated pool's keys as signing. The answer now says that the share awaits its opening.
+
+### The testers' scripts
+
+These need a pool that signs before its migration, or duties beside v0.2.0, and are retired.
+
+| Script | Instead |
+|---|---|
+| `slash/unmigrated-restore`, `slash/takeover-hides-move` | A copy that does not wait for votes before the migration passes |
+| `slash/halted-key-signs-after-outage`, `slash/passed-check-outlasts-migration`, `slash/true-vouch-revives-halted-key` | The same, once it also names the absent operators with `--gone` |
+| `tools/halted-key-restart-before-final`, `tools/halted-key-vouch-after-leaving`, `tools/halted-key-old-members`, `tools/restart-beside-old-members`, `tools/policy-beside-old-members`, `tools/plan-seats-old-operators` | Judged by reading |
+
+Six more that use v0.2.0 pass once their commands have `--accept-downtime` and `--stopped none`: `slash/forked-log-passes-opening`, `slash/old-import-gets-no-claim`, `slash/old-program-after-migration`, `suspects/migration-draft-erases-last-shares`, `suspects/migration-revives-revoked-hot-key` and `suspects/unread-log-admits-second-import`. Each result is of one run.
