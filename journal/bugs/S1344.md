@@ -17,6 +17,21 @@ A rule could only refuse run 2, and take each delay of d for a start. But d is a
 
 Only something that the snapshot leaves out can tell the runs apart, such as a host's count of resumptions. Not every host has one.
 
+**Tried, and not kept: the loss of all links counts as a start.** A resumed snapshot finds its links dead, so that would catch most real ones. The [patch](S1344-lost-links.patch) makes it a sign of a snapshot, which ends the keeper's stamp, since the keeper is in the snapshot too.
+But a member also loses all links when its peers restart together. In virtual time, with 32 validators, the workers of all its live peers are killed for 1.2 s:
+
+| When | Possible duties landed | With the patch |
+|---|---|---|
+| in mid-epoch, also beside a dead member without finality | 190 of 190 | 190 |
+| as an epoch begins | 189 of 189 | 189 |
+| the same, beside a dead member | 189 of 189 | **165** |
+| the same, without finality | 189 of 189 | **69**: locked out |
+
+Each is one run. So proven starts of some members would lock out a member that never stopped. Under Izar it would lose its leaves too, and a real network's short outage would do the same; neither was run, and the lab's `isolate` drops frames and keeps the links.
+Nor does it close run 3, in which A's link to C was never used, and L can keep its own alive.
+
+**A lead.** Count the loss only if the peers come back as the same processes, and say that a link of ours ended after more bytes than we know of. That tells a rollback from a restart or an outage. It needs a word in the link's greeting, which v0.3.1 lacks, and f + 1 such peers, or one liar could make a start.
+
 **In the model,** `unnoticed` in `model/keeper` is run 3. It has a double vote after 27,467 states.
 
 **Test.** Expected to fail: `TestASnapshotOfUnderASecondVotesOnce`.

@@ -21,7 +21,7 @@ Four fixes had each narrowed that: a minute's limit, the end of the stamp at an 
 
 **Wrong guesses.** The first form ended the keeper's stamp beside any TPM. A TPM is blank while the chain finalises, so its owner would have lost a proof that others keep. The first form also went by the wall clock, which may be two seconds ahead with no veto.
 
-A second reader found a hole beside a TPM. While the chain finalised, the TPM stayed blank through a copy's plans, so a worker that woke and stopped put its stale stamp there. Each worker now has a random blank of its own, so a copy's first plan changes the cell. That costs one write of the TPM for each start. The model leaves out how a twin is noticed, and so missed it.
+A second reader found a hole beside a TPM, and showed it on real processes (S2200). While the chain finalised, the TPM stayed blank through a copy's plans, so a worker that woke and stopped put its stale stamp there. Each worker now has a random blank of its own, so a copy's first plan changes the cell. That costs one write of the TPM for each start. The model leaves out how a twin is noticed, and so missed it.
 
 **Cost in duties.**
 
