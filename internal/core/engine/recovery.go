@@ -36,6 +36,8 @@ func (e *Engine) obeyRecovery() {
 	if orders.Unblocked && e.slot != nil {
 		e.slot.waitForBlock() // the nodes' clocks may have moved the end of the wait
 		e.slot.schedule()
+	} else if orders.SavePlans != 0 && e.slot != nil {
+		e.slot.advanceAll() // a plan for any slot of the epoch can allow a duty that is no attestation
 	}
 }
 

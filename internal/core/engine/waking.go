@@ -12,7 +12,7 @@ import (
 //
 //   - with each frame or answer that is its own;
 //   - at its own deadline, which another task brings forward if it has what this one waits for; and
-//   - with all the others, when something changes for the whole slot: the duties, the head, the wait, or the gate.
+//   - with all the others, when something changes for the whole slot: the duties, the head, the wait, the plans or the gate.
 
 // deadline returns when the slot must next be looked at, if no event comes first.
 func (s *slot) deadline() time.Time {

@@ -327,6 +327,9 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// An epoch's first block has the nodes list the attesters again. Coin shares that came meanwhile were once dropped.
 		"coin shares outlast a withdrawn list of duties": firstIzarSeed + 7,
 
+		// A member adopts a plan for the next slot, which also allows this slot's sync message. No task was once woken for that.
+		"a plan for a later slot wakes a sync message": firstGloasSeed + 32,
+
 		// A wrong clock is put right 19 ms before a start would fall in the next epoch.
 		"a clock that is put right just in time costs no epoch": firstFinalitySeed + 5532,
 	} {
