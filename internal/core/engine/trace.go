@@ -35,7 +35,7 @@ type Failure struct {
 	NotBegun   bool // no beacon node said that the slot had begun, and that it was in sync
 
 	Beacon  error                // why we had no value of our own
-	Misfit  error                // why we would not vote for another's
+	Misfit  error                // why we would not vote for another's, or else last left a block's round
 	Refusal error                // why we would not or could not sign
 	Lacking []cluster.OperatorID // as a collector, those from whom we had no good partial
 }

@@ -1,6 +1,6 @@
 // Package proposal has the rules by which a committee agrees on a block. It is a pure machine.
 //
-//   - timer.go gives up on a leader, and turns.go shares the time out among the leaders;
+//   - timer.go and leaving.go give up on a leader, and turns.go shares the time out among the leaders;
 //   - bodies.go and shortfall.go say when a vote waits for a block's body, which package blockbody carries;
 //   - parents.go judges a block's parent, and appraiser.go and lonebids.go what it earns;
 //   - history.go remembers the leaders that have failed us before.
@@ -27,6 +27,7 @@ type Machine struct {
 	heads     *heads.Log
 	history   *History
 	timer     proposalTimer
+	left      departure
 	appraiser *appraiser // nil unless the block may take a bid, from Gloas on
 
 	goAheads  []qbft.Digest   // by the members' places: the outline that each has given the go-ahead for, or zero

@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -49,7 +50,9 @@ type roundStart struct {
 
 // KeepTime implements agreement.Rules.
 func (m *Machine) KeepTime() {
-	if expiry := m.expiry(); m.Reached(expiry) {
+	m.followConsensus()
+	if m.Reached(m.expiry()) {
+		m.left = departure{m.Round(), cmp.Or(m.leaveReason(), timeIsUp)}
 		m.Counters.Timeouts++
 		m.noteBadBlock()
 		m.Relay(m.Consensus.Timeout())
@@ -57,11 +60,33 @@ func (m *Machine) KeepTime() {
 	}
 	m.reviewParents()
 	m.heedGoAhead()
+	m.followConsensus()
 	m.WakeAt(m.expiry())
+	for _, moment := range m.turningPoints() {
+		if !m.Reached(moment) {
+			m.WakeAt(moment)
+		}
+	}
 }
 
-// expiry brings the timer up to date with consensus, and returns when the timer expires.
-func (m *Machine) expiry() time.Time {
+// turningPoints returns the moments at which a rule may change its answer with no event, beside the timer's expiry.
+// Any of them may be past.
+func (m *Machine) turningPoints() (moments []time.Time) {
+	if m.appraiser != nil && m.appraiser.putOffFor != 0 {
+		due, _ := m.passDue()
+		moments = append(moments, due)
+	}
+	if !m.body.OwnIsLarge() {
+		return moments
+	}
+	call := m.lastCall()
+	nextForecast := m.Now.Wall.Add(proposalMargin(m.Pace) / 2) // that of our copies worsens while no receipt comes
+	return append(moments, call, call.Add(-m.allowance(1)), call.Add(-proposalHop(m.Pace, m.QuorumTrip())),
+		m.trustlessUntil(), m.bodyStallsAt(), nextForecast)
+}
+
+// followConsensus brings the timer up to date with consensus.
+func (m *Machine) followConsensus() {
 	timer := &m.timer
 	phase := m.Consensus.Phase()
 	progress := m.Consensus.Progress()
@@ -90,14 +115,17 @@ func (m *Machine) expiry() time.Time {
 	timer.blameless = m.leaderIsBlameless()
 	timer.lengthened = timer.lengthened || m.awaitsFarCopies() && m.Reached(m.lastCall().Add(-m.allowance(1)))
 	timer.slowBody = m.bothLarge(m.proposedOutline()) && timer.began.Before(m.lastCall())
+}
 
+// expiry returns when the timer expires. It changes nothing.
+func (m *Machine) expiry() time.Time {
+	timer, phase, progress := &m.timer, m.Consensus.Phase(), m.Consensus.Progress()
 	switch {
 	case !phase.Underway:
 		return timer.began.Add(m.allowance(4)) // to ask again
 	case phase.Round == qbft.MaxRound:
 		return m.Pace.Due
-	case progress.Hopeless, progress.Divided, m.passesOver(phase.Round), m.leaderLags(), m.tooFewRemain(),
-		m.leaderPassed(), m.turnIsVain():
+	case m.leaveReason() != stay:
 		return m.Now.Wall
 	case progress.Proposed && !phase.Proposed && !progress.Backed:
 		return instance.Earlier(m.unvotedExpiry(), m.turnEnd())
@@ -230,7 +258,6 @@ func (m *Machine) unvotedExpiry() time.Time {
 		return instance.Later(expiry, m.offersDue().Add(m.allowance(3)))
 	case errors.Is(why, errLoneBid):
 		due, _ := m.passDue()
-		m.Awaited(due)
 		return instance.Later(expiry, due.Add(m.allowance(3)))
 	}
 	return expiry
@@ -270,7 +297,7 @@ func (m *Machine) votesExpiry() time.Time {
 // bodyExpiry returns when we wait no longer for the proposal's block body to reach us, or the members whose votes we lack.
 func (m *Machine) bodyExpiry() time.Time {
 	timer := &m.timer
-	arrival := m.body.From(int(m.Voters.Leader(timer.round)))
+	arrival := m.leadersBody()
 	afterLastPiece := arrival.LastPiece.Add(m.allowance(3)) // the leader's votes can be behind its pieces
 	voted := !timer.voted.IsZero()
 

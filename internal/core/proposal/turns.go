@@ -72,8 +72,14 @@ func (m *Machine) allAreCopying() bool {
 
 // bodyIsComing reports whether we lead, or the present leader's block body has come or is still coming.
 func (m *Machine) bodyIsComing() bool {
-	arrival := m.body.From(int(m.Voters.Leader(m.Round())))
-	return m.leads() || arrival.Complete || !m.Awaited(arrival.LastPiece.Add(m.allowance(2)))
+	return m.leads() || m.leadersBody().Complete || !m.Reached(m.bodyStallsAt())
+}
+
+// bodyStallsAt returns when the present leader's block body counts as stalled, unless another piece comes.
+func (m *Machine) bodyStallsAt() time.Time { return m.leadersBody().LastPiece.Add(m.allowance(2)) }
+
+func (m *Machine) leadersBody() blockbody.Arrival {
+	return m.body.From(int(m.Voters.Leader(m.Round())))
 }
 
 // faultyLeft returns how many of the leaders from the present one on can be faulty, if each before it was.
@@ -164,13 +170,18 @@ func (m *Machine) lastRoundChange() time.Time {
 
 // needsNoTrust reports whether we hold the block bodies of 2f members, or our own will be with 2f, in time for another round.
 // Then a block can land with no leader trusted, so we heed no go-ahead.
-// A round whose block body has spread takes two hops less: nobody waits for that block body, or follows.
 func (m *Machine) needsNoTrust() bool {
-	until, spread := m.lastRoundChange(), m.bodiesHaveSpread()
-	if spread && m.body.From(int(m.Voters.Leader(m.Round()+1))).Complete {
-		until = until.Add(2 * proposalHop(m.Pace, m.QuorumTrip()))
+	until := m.trustlessUntil()
+	return m.body.OwnIsLarge() && (m.bodiesHaveSpread() || m.body.ReachesBy(2*m.Voters.F(), until)) && !m.Reached(until)
+}
+
+// trustlessUntil returns until when there is time for that round.
+// A round whose block body has spread takes two hops less: nobody waits for that block body, or follows.
+func (m *Machine) trustlessUntil() time.Time {
+	if m.bodiesHaveSpread() && m.body.From(int(m.Voters.Leader(m.Round()+1))).Complete {
+		return m.lastRoundChange().Add(2 * proposalHop(m.Pace, m.QuorumTrip()))
 	}
-	return m.body.OwnIsLarge() && (spread || m.body.ReachesBy(2*m.Voters.F(), until)) && !m.Awaited(until)
+	return m.lastRoundChange()
 }
 
 func (m *Machine) bodiesHaveSpread() bool { return m.body.LargeOnesHeld() >= 2*m.Voters.F() }
@@ -186,7 +197,7 @@ func (m *Machine) heedGoAhead() {
 	var heeded qbft.Digest
 	given := m.goAheads[m.Voters.Leader(m.Round())]
 	early := int(m.Round()) > m.Voters.F() && m.waitIsVain()
-	if given != (qbft.Digest{}) && (early || m.Awaited(m.lastCall())) && !m.needsNoTrust() {
+	if given != (qbft.Digest{}) && (early || m.Reached(m.lastCall())) && !m.needsNoTrust() {
 		heeded = given
 	}
 	if heeded != m.heeded {

@@ -10,10 +10,10 @@ import (
 // In a third of the seeds, every event is followed by a probe, which advances all tasks. None may then have anything to do.
 //
 // There are two excuses. A round timer goes by the round trips, which any frame can change, and its task keeps the deadline
-// that it had. That may be later than the timer would now say, but it is no waking that was forgotten. And a paced piece of a
-// block may leave a moment before it is due.
+// that it had. That may be later than the timer would now say, but it is no waking that was forgotten. And a block's task may have
+// work a moment before it is due: a paced piece may leave early, and the forecast of its copies is made at intervals.
 
-const pacingGrain = 5 * time.Millisecond
+const blockSlack = 40 * time.Millisecond
 
 func (s *script) isProbed() bool { return s.plan.Seed%3 == 2 }
 
@@ -25,7 +25,7 @@ func (p *process) probe(now engine.Instant, after engine.Event) (actions []engin
 		switch {
 		case !overslept:
 			actions = append(actions, action)
-		case late.Task.Kind.HasBody() && !late.Deadline.IsZero() && late.Deadline.Sub(now.Wall) <= pacingGrain:
+		case late.Task.Kind.HasBody() && !late.Deadline.IsZero() && late.Deadline.Sub(now.Wall) <= blockSlack:
 		case afterFrame && late.Task.Kind.Agreed() && !late.Deadline.IsZero():
 			p.counts.Faults.add("timer that a new round trip moved", 1)
 		default:
