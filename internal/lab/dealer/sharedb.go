@@ -26,7 +26,7 @@ func (k *Keys) Records(capacity int) (map[cluster.OperatorID]manifest.OperatorRe
 func (k *Keys) ShareDB(id cluster.OperatorID, records map[cluster.OperatorID]manifest.OperatorRecord) *sharedb.Contents {
 	c := sharedb.NewContents(k.Secrets[id].Identity, records[id])
 	for _, v := range k.Cluster.For(id).Validators() {
-		held := sharedb.CertifiedShare{Share: k.Secrets[id].Shares[v.GenerationID()], Doppelganger: sharedb.Passed}
+		held := sharedb.CertifiedShare{Share: k.Secrets[id].Shares[v.GenerationID()], Doppelganger: sharedb.Passed, FirmPass: true}
 		held.Sharing = k.Sharing(v, records)
 		for _, member := range v.Operators {
 			if member != id {
