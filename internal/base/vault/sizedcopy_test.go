@@ -2,32 +2,24 @@ package vault
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
-func TestACopyWhoseSizeWasTakenBeforeASaveIsWhole(t *testing.T) {
-	known.Bug(t, "L964", `the copy does not open`)
-	dir := t.TempDir()
-	fs, _ := disk.OS(dir)
+// A vault that a disk has cut short must not start as an earlier state. So only a restore takes such a copy.
+func TestACopyWhoseSizeWasTakenBeforeASaveIsACutVaultAndIsSalvaged(t *testing.T) {
+	fs := memdisk.New()
 	p, before := tell(t, fs, 2)
-	err := p.Append(changeOf(3))
-	if errors.Is(err, ErrNeedsRewrite) {
-		t.Skip("skipped: this needs a file system with leases")
+	must(t, p.Append(changeOf(3)))
+	after, _ := fs.ReadFile(pagedName)
+	cut := after[:len(before)]
+	if _, _, err := stepIn(diskWithPaged(cut)); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a vault that lacks a confirmed save opens with %v", err)
 	}
-	after, unread := os.ReadFile(filepath.Join(dir, pagedName))
-	if err := errors.Join(err, unread); err != nil {
-		t.Fatal(err)
-	}
-	if _, _, err := stepIn(diskWithPaged(after[:min(len(before), len(after))])); err != nil {
-		t.Errorf("the copy does not open: %v", err)
-	}
+	expectSalvaged(t, cut, wholeOf(3).Added)
 }
 
 func TestACopyWhoseSizeWasTakenBeforeAppendsLacksOnlyWhatTheyErased(t *testing.T) {

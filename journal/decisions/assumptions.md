@@ -1,0 +1,17 @@
+# Bugs that no program can fix become stated assumptions
+
+**Problem.** Twelve marked bugs could slash a validator or lose a copy, and each was said to be beyond any program. A list of bugs that can never get shorter hides those that can. But an argument that nothing can be done is easy to believe too soon.
+
+**Decision.** A second reader, a model that wrote none of the arguments, looked for a fix of each. A bug with a fix is fixed, or stays marked. Only the others become [assumptions](../../docs/safety.md#assumptions).
+
+**This fixes nothing.** Each way to be slashed that has a section here is just as open as before. It has left the known issues, and its marked test has given way to one that passes.
+
+Each argument names two worlds. A member has the same inputs in both. It must sign in the first, or a promise of duties breaks, and that signature slashes in the second.
+The new test builds both worlds, compares what the member can see, and shows that it signs in both. It also shows the nearest case that a defence does stop. If a later change lets a member tell the two apart, the test fails, and the assumption should shrink.
+
+## Those that have a fix
+
+| Bug | What the argument missed | Now |
+|---|---|---|
+| [L964](../bugs/L964.md) | No program controls the copier, but a layout in which nothing moves towards the end serves every earlier size | Stays marked. The manual's promise of `tar` and `rsync` is withdrawn |
+| [S1890](../bugs/S1890.md) | A member need not learn that its claim is taken, if it must keep learning that it is not | Stays marked |
