@@ -1,6 +1,6 @@
 # S1887: a TPM that is rolled back with its disk proves the start
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It lies outside the [safety assumptions](../../docs/safety.md#assumptions).
+**Status.** Not fixed. It is a [stated assumption](../decisions/assumptions.md#a-tpm-goes-only-forwards), and that entry has the second reading of the argument below.
 
 **Found by.** A reader of the README, as a way to slash with no marked test.
 
@@ -8,4 +8,4 @@
 
 **Why no fix is possible.** Both are byte for byte those of a member that was off since then. To trust no TPM would only remove the feature.
 
-**Test.** Expected to fail: `TestATPMThatIsRolledBackWithItsDiskProvesNoStart`.
+**Test.** `TestATPMThatIsRolledBackWithItsDiskLooksLikeOneThatWasOff` passes, and has replaced the marked test.

@@ -15,3 +15,13 @@ The new test builds both worlds, compares what the member can see, and shows tha
 |---|---|---|
 | [L964](../bugs/L964.md) | No program controls the copier, but a layout in which nothing moves towards the end serves every earlier size | Stays marked. The manual's promise of `tar` and `rsync` is withdrawn |
 | [S1890](../bugs/S1890.md) | A member need not learn that its claim is taken, if it must keep learning that it is not | Stays marked |
+
+## A TPM goes only forwards
+
+[S1887](../bugs/S1887.md). **Worlds.** A machine was off since it stamped its TPM. Or it has planned since, and its disk and TPM are put back.
+
+**Check.** The TPM's own counters and clock are a part of its state, so they go back too. Peers could tell, but a TPM is there for the start at which 2f + 1 of them cannot: to wait for them is to have no TPM. The argument holds.
+
+**Defences.** No TPM is used unless a person asks for it, and one in a virtual machine is refused. A disk or a TPM that goes back alone proves nothing.
+
+**Test.** `TestATPMThatIsRolledBackWithItsDiskLooksLikeOneThatWasOff` compares the store and the cell byte for byte.
