@@ -1,6 +1,6 @@
 # S1889: an imported key signs beside signatures that its members do not know of
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It lies outside the [safety assumptions](../../docs/safety.md#assumptions).
+**Status.** Not fixed. It is a [stated assumption](../decisions/assumptions.md#an-imported-key-runs-nowhere-else), and that entry has the second reading of the argument below.
 
 **Found by.** A reader of the README, as a way to slash with no marked test.
 
@@ -8,4 +8,4 @@
 
 **Why no fix is possible.** The keystore signs with no member's help. Until both have signed, the members see just what they would if it had been destroyed.
 
-**Test.** Expected to fail: `TestAnImportedKeyDoesNotSignBesideAClientThatResumes`.
+**Test.** `TestAClientThatResumesAfterTheCheckLooksLikeOneThatIsGone` passes, and has replaced the marked test.

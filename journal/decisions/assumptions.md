@@ -25,3 +25,13 @@ The new test builds both worlds, compares what the member can see, and shows tha
 **Defences.** No TPM is used unless a person asks for it, and one in a virtual machine is refused. A disk or a TPM that goes back alone proves nothing.
 
 **Test.** `TestATPMThatIsRolledBackWithItsDiskLooksLikeOneThatWasOff` compares the store and the cell byte for byte.
+
+## An imported key runs nowhere else
+
+[S1889](../bugs/S1889.md). **Worlds.** The old client is gone. Or it is silent through the check, and votes in the committee's first epoch.
+
+**Check.** Both votes can be made in one slot, before either shows anywhere. A longer check only moves that slot. To stop at a foreign vote later would save a key only if the two had by luck signed the same so far, and the chain does not say whose a vote is. Nothing but an exit takes a BLS key from its keystore. The argument holds.
+
+**Defences.** The check cannot be turned off. An import needs a history or `--no-history`, and a claim keeps the key out of a second pool.
+
+**Test.** `TestAClientThatResumesAfterTheCheckLooksLikeOneThatIsGone`: in both worlds, every answer on liveness that a member gets before it signs is "no". A vote in either epoch of the check stops all four.

@@ -4,19 +4,32 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
-// The old client is silent for the check's two epochs, and votes in the first in which the committee may.
-func TestAnImportedKeyDoesNotSignBesideAClientThatResumes(t *testing.T) {
-	known.Bug(t, "S1889", "member 1 signs in an epoch in which the old client votes")
-	inWorld(t, func(p *pool) {
-		d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
-		for _, m := range p.op {
-			m.liveIn[15] = true
-		}
-		if p.listenUntil(15, 1, 2, 3, 4); p.op[1].signs(d) {
-			p.Error("member 1 signs in an epoch in which the old client votes")
-		}
-	})
+// The two worlds of the assumption that an imported key runs nowhere else. The check covers the epochs 13 and 14.
+func TestAClientThatResumesAfterTheCheckLooksLikeOneThatIsGone(t *testing.T) {
+	for name, world := range map[string]struct {
+		votesIn duty.Epoch
+		shows   bool
+	}{
+		"it is gone": {},
+		"it resumes in the committee's first epoch": {votesIn: 15},
+		"it votes as the check begins":              {votesIn: 13, shows: true},
+		"it votes as the check ends":                {votesIn: 14, shows: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(p *pool) {
+				d := p.logImport(newSecret(), duty.Watermark{}, 1, 2, 3, 4)
+				for _, m := range p.op {
+					m.liveIn[world.votesIn] = world.votesIn > 0
+				}
+				p.listenUntil(15, 1, 2, 3, 4)
+				for number := id(1); number <= 4; number++ {
+					if m := p.op[number]; m.toldOfAVote.Load() != world.shows || m.signs(d) == world.shows {
+						p.Errorf("member %d was told of a vote: %v, and signs: %v", number, m.toldOfAVote.Load(), m.signs(d))
+					}
+				}
+			})
+		})
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -150,6 +151,8 @@ type member struct {
 	status   beacon.ValidatorStatus // of every key, by its node
 	liveIn   map[duty.Epoch]bool    // the same
 	archive  bool                   // its node keeps old states
+
+	toldOfAVote atomic.Bool // by its node's liveness
 
 	nodes map[manifest.Digest]*node // by pool; the world's lock guards them
 
@@ -423,7 +426,9 @@ func (m *member) Validators(_ context.Context, keys []tbls.PublicKey) (map[tbls.
 func (m *member) Liveness(_ context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
 	live := map[duty.ValidatorIndex]bool{}
 	for _, index := range indices {
-		live[index] = m.liveIn[epoch]
+		if live[index] = m.liveIn[epoch]; live[index] {
+			m.toldOfAVote.Store(true)
+		}
 	}
 	return live, nil
 }
