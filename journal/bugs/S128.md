@@ -2,7 +2,7 @@
 
 **Status.** Fixed by [the chain's log](../decisions/members-handover.md): a history is in its switch, which counts only with the key's proof. `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory` is unmarked. The rest of this page is about the witnesses' log, and the limits of [S126](S126.md).
 
-**What stays open** is [S1341](S1341.md). A second import dies at its switch, and three members start with nodes that stand before that block. They vote under the new history. To them that import never began, so no rule of theirs can tell.
+**What stays open** is [S1341](S1341.md), now as a stated assumption. A second import dies at its switch, and three members start with nodes that stand before that block. They vote under the new history. To them that import never began, so no rule of theirs can tell.
 It slashes only an owner whose first import lacked history, or whose old client signed on, and the manual forbids both. `TestAFirstImportsHistoryHoldsWhateverBecomesOfASecond` has the owner who follows it.
 `TestASecondImportIsNotDoneWhileMembersSignUnderItsHistory` shows those votes, that a rerun fails and says that the key may sign, and that the votes end once the nodes move.
 

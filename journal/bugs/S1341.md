@@ -1,6 +1,6 @@
 # S1341: members that have not read a second import sign under its history
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Not fixed. It is a [stated assumption](../decisions/assumptions.md#a-first-import-has-the-whole-history), and that entry has the second reading of the argument below.
 
 **Found by.** A reader of the documents, as a way to slash with no marked test.
 
@@ -20,4 +20,4 @@ One vote is enough to slash, and the rule stops healthy keys. So we took it out.
 
 **Why no fix is possible.** A member signs after its last reading, however fresh, and the switch can land in between. Until it reads again, it is in the same state as with no second import, and must sign there. The votes from before the second import conflict with that history anyway. The command [fails until they have stopped](S128.md).
 
-**Test.** Expected to fail: `TestASecondImportsHistoryHoldsAtMembersWhoseNodesStandBeforeIt`.
+**Test.** `TestASecondImportThatNoNodeShowsLooksLikeNone` passes, and has replaced the marked test.

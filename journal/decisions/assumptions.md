@@ -35,3 +35,15 @@ The new test builds both worlds, compares what the member can see, and shows tha
 **Defences.** The check cannot be turned off. An import needs a history or `--no-history`, and a claim keeps the key out of a second pool.
 
 **Test.** `TestAClientThatResumesAfterTheCheckLooksLikeOneThatIsGone`: in both worlds, every answer on liveness that a member gets before it signs is "no". A vote in either epoch of the check stops all four.
+
+## A first import has the whole history
+
+[S1341](../bugs/S1341.md). **Worlds.** No second import ever begins. Or one with a fuller history has landed in a block that the members' execution nodes have not shown.
+
+**Check.** Since the log is [proved against the beacon node](state-proofs.md), a member can tell that its execution node is stuck, which it could not when the argument was made. So we looked again at a rule that signs only on a log of the last slot. It would turn the marked test green, and fix nothing: let the second import come one epoch later, and the same vote is made with every node healthy.
+What slashes is the first history, which allowed that vote. The rule would also stop every imported key whenever two of its members' execution nodes are down. The argument holds.
+
+**Defences.** A member that reads the switch keeps its history, also after a restore. The check does not pass while a later import is ordered. The second command fails until the members have stopped, and says that the key may have signed.
+
+**Test.** `TestASecondImportThatNoNodeShowsLooksLikeNone` runs whole operators through both worlds, and compares their logs' lengths, their shares' watermarks and their first vote. The keys differ between two runs, so it compares no bytes.
+The defences have `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory` and `TestASecondImportIsNotDoneWhileMembersSignUnderItsHistory`.
