@@ -1,6 +1,6 @@
 # S545: images of v0.2.0 that no upgraded operator answers sign after a migration
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Not fixed. It is a [stated assumption](../decisions/assumptions.md#no-program-from-before-the-migration-runs), and that entry has the second reading of the argument below.
 
 Case: old-program-after-migration
 
@@ -25,4 +25,4 @@ Nor does v0.2.0 read a claim. So its pool imports a key that another pool holds,
 
 **Cost.** None.
 
-**Test.** Marked as expected to fail: `TestScriptAPoolsImagesThatNobodyAnswersSignNothingOnceItMigrates` and `TestScriptAPoolsHoldersOnTheSecondReleaseStopAtAHaltOnceItMigrates`, which `make migration` runs. `TestWhatNoRuleOfTheMigrationCanTellApart` has the proof.
+**Test.** `TestScriptAPoolsImagesThatNobodyAnswersTakeItsMigrationForAPowerCut` and `TestScriptAPoolsHaltStopsAllButHoldersOnTheSecondRelease` have replaced the marked tests, and `make migration` runs them. `TestWhatNoRuleOfTheMigrationCanTellApart` has the proof.

@@ -47,3 +47,15 @@ What slashes is the first history, which allowed that vote. The rule would also 
 
 **Test.** `TestASecondImportThatNoNodeShowsLooksLikeNone` runs whole operators through both worlds, and compares their logs' lengths, their shares' watermarks and their first vote. The keys differ between two runs, so it compares no bytes.
 The defences have `TestMembersThatHadEndedAnEarlierCheckKeepALoggedHistory` and `TestASecondImportIsNotDoneWhileMembersSignUnderItsHistory`.
+
+## No program from before the migration runs
+
+[S545](../bugs/S545.md). **Worlds.** Three images of v0.2.0 start after a power cut, and nobody else answers. Or they start after the migration and a move.
+
+**Check.** That program is released, so a fix must reach it through an input. Its disk is the image, its peers are down, and it reads no contract. That leaves its beacon node, which tells it of a key only whether it is active: an exit would stop it, and ends the validator.
+A resharing does not help, since any threshold of old shares is the key for ever. The argument holds.
+
+**Defences.** One upgraded operator that answers stops the images, which is why the link's version stays at 11. `pool migrate` waits until every operator is upgraded or called gone.
+
+**Tests.** `TestScriptAPoolsImagesThatNobodyAnswersTakeItsMigrationForAPowerCut` starts the same images of the real v0.2.0 in both worlds. In `TestScriptImagesOfTheSecondReleaseSignNothingOnceThePoolMigrates` one operator answers them.
+`TestScriptAPoolsHaltStopsAllButHoldersOnTheSecondRelease` has the holders that never upgrade.
