@@ -1,6 +1,6 @@
 # S1886: more than f Byzantine members get a validator slashed
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It lies outside the [safety assumptions](../../docs/safety.md#assumptions).
+**Status.** Not fixed. It is a [stated assumption](../decisions/assumptions.md#at-most-f-members-lie-or-run-twice), and that entry has the second reading of the argument below.
 
 **Found by.** A reader of the README, as a way to slash with no marked test.
 
@@ -10,4 +10,4 @@
 
 [An operator counts as running](../decisions/absence.md) until two seconds after its worker has died or was due, and while a worker waits for its first beacon node. A copy that starts then is this bug. The two seconds could become a rule: no unproven start would own an epoch that begins within 2.5 s of it. That was not run.
 
-**Test.** Expected to fail: `TestTwoLiarsOfFourGetNoValidatorSlashed` and `TestAnOperatorThatRunsTwiceVotesOnce`.
+**Test.** `TestItTakesTwoLiarsOfFourToGetAValidatorSlashed` and `TestACopyWhoseOriginalRunsUnheardLooksLikeItsSuccessor` pass, and have replaced the marked tests.

@@ -59,3 +59,13 @@ A resharing does not help, since any threshold of old shares is the key for ever
 
 **Tests.** `TestScriptAPoolsImagesThatNobodyAnswersTakeItsMigrationForAPowerCut` starts the same images of the real v0.2.0 in both worlds. In `TestScriptImagesOfTheSecondReleaseSignNothingOnceThePoolMigrates` one operator answers them.
 `TestScriptAPoolsHaltStopsAllButHoldersOnTheSecondRelease` has the holders that never upgrade.
+
+## At most f members lie or run twice
+
+[S1886](../bugs/S1886.md). **Worlds.** A member's fellow is dead, and two honest ones agree with it. Or that fellow is cut off, and the two say something else to it. For a copy: the original is dead, or it runs where the copy cannot hear it.
+
+**Check.** Liars that hold f + 1 shares need only f more for each of two signatures, and the honest members are 2f. A higher threshold bears more liars and fewer dead members, so it moves the bound and keeps it. A lease from the peers would stop a copy beside honest peers, but it is the liar's lease that both copies need, and a liar gives two. The argument holds.
+
+**Defences.** A folder is locked. A peer that is linked to two processes reports that, which counts as a start and ends the keeper's proof. A committee of 7 bears two.
+
+**Tests.** `TestACopyWhoseOriginalRunsUnheardLooksLikeItsSuccessor` compares the two copies' disks and clocks. `TestItTakesTwoLiarsOfFourToGetAValidatorSlashed` shows the edge on whole operators, and compares no inputs.

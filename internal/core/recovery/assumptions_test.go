@@ -91,18 +91,6 @@ func TestARestoredDiskThatIsVouchedForSurroundsNoVote(t *testing.T) {
 	}
 }
 
-// Each process has a copy of the folder, and owns the epochs after its start.
-func TestAnOperatorThatRunsTwiceVotesOnce(t *testing.T) {
-	known.Bug(t, "S1886", "it may vote again in epoch 5")
-	o, twin := owner(t, 45), newOperator(t, 45, midSlot)
-	twin.start(o.image())
-	o.runTo(52, time.Second)
-	o.plans(52, 3)
-	o.signs(52, 3)
-	twin.runTo(52, time.Second)
-	twin.expectNoSecondVote(52, 3)
-}
-
 // The pool's vouch is a mandate, so whoever has the guardian's key can give it.
 func TestARestoredDiskThatTheGuardianVouchesForSurroundsNoVote(t *testing.T) {
 	known.Bug(t, "S1888", "it may surround its vote of epoch 5")

@@ -1,0 +1,60 @@
+package recovery_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// Each test here has the two worlds of an assumption. The member must vote in the harmless one, and the same vote
+// is slashable in the other. See journal/decisions/assumptions.md.
+
+// inputs returns all that a member can read by itself: its disk, its clocks and its nodes' clocks.
+func (o *operator) inputs() string {
+	now := o.instant()
+	text := fmt.Sprintln(now.Wall.Sub(o.chain.Genesis), now.Mono)
+	for _, reading := range o.readClocks() {
+		text += fmt.Sprintln(reading.Date.Sub(o.chain.Genesis), reading.Asked, reading.Answered)
+	}
+	for _, name := range o.disk.Names() {
+		file, err := o.disk.ReadFile(name)
+		text += fmt.Sprintf("%s %x %v\n", name, file, err)
+	}
+	return text
+}
+
+// expectAlike fails if the member could tell the worlds apart. It then does the same in both.
+func expectAlike(t *testing.T, harmless, harmful *operator, then func(*operator)) {
+	t.Helper()
+	expect(t, "the inputs where a vote slashes", harmful.inputs(), harmless.inputs())
+	then(harmless)
+	then(harmful)
+	expect(t, "the inputs afterwards", harmful.inputs(), harmless.inputs())
+}
+
+func (o *operator) votes(s duty.Slot, source duty.Epoch) {
+	o.t.Helper()
+	o.runTo(s, time.Second)
+	o.plans(s, source)
+	o.signs(s, source)
+}
+
+func TestACopyWhoseOriginalRunsUnheardLooksLikeItsSuccessor(t *testing.T) {
+	copyOf := func(original *operator) *operator {
+		o := newOperator(t, 45, midSlot)
+		o.start(original.image())
+		o.runTo(52, time.Second)
+		return o
+	}
+	dead, running := owner(t, 45), owner(t, 45)
+	successor, twin, reported := copyOf(dead), copyOf(running), copyOf(running)
+	running.votes(52, 3)
+	expectAlike(t, successor, twin, func(o *operator) { o.plans(52, 3) })
+
+	// One peer that is linked to both reports that, and the driver takes its word for a start.
+	reported.Clock.StartAgain()
+	reported.runTo(55, time.Second)
+	reported.refuses(55, 3)
+}
