@@ -1,6 +1,6 @@
 # S1345: a vouch for a restored disk lets its member vote again
 
-**Status.** The double vote is fixed, and so is the revival of a share that was handed over. A surrounding vote is open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** The double vote is fixed, and so is the revival of a share that was handed over. A surrounding vote is not. It is a [stated assumption](../decisions/assumptions.md#a-vouch-is-true), and that entry has the second reading of the argument below.
 
 **Found by.** A reader of the documents, as a way to slash with no marked test.
 
@@ -40,4 +40,4 @@ A and B have the same disks, clocks, nodes and messages in both, so they sign th
 That run needs the chain's source to *fall*, from 4 to 1, at the restored members' nodes. On a chain that has justified 4, that takes a reorg past a justified checkpoint, or nodes that lie or are restored too.
 So one narrowing is left, and is not built: refuse a vouch while f + 1 other members report a higher source than it would allow. One of them is honest, and has seen a chain that has justified more. It would not close run 2, where the only witnesses are restored, and a member that is merely fenced reports a high source too.
 
-**Tests.** `TestARestoredDiskThatIsVouchedForVotesOnce`, and the mutant `vouch-owns-the-start-epoch`. Expected to fail: `TestARestoredDiskThatIsVouchedForSurroundsNoVote`.
+**Tests.** `TestARestoredDiskThatIsVouchedForVotesOnce`, and the mutant `vouch-owns-the-start-epoch`. `TestARestoredDiskThatIsVouchedForLooksLikeOneThatWasOff` passes, and has replaced the marked test.

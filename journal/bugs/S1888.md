@@ -1,6 +1,6 @@
 # S1888: the guardian's vouch for a restored disk lets its member surround a vote
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It lies outside the [safety assumptions](../../docs/safety.md#assumptions).
+**Status.** Not fixed. It is a [stated assumption](../decisions/assumptions.md#a-vouch-is-true), and that entry has the second reading of the argument below.
 
 **Found by.** A reader of the README, as a way to slash with no marked test.
 
@@ -10,4 +10,4 @@ A pool's vouch has never given an epoch or passed the start check, and now a per
 
 **Why no fix is possible.** The thief's mandate is the owner's, byte for byte. A vouch is for the case in which nothing shows whether a disk is current: see [S1345](S1345.md).
 
-**Test.** Expected to fail: `TestARestoredDiskThatTheGuardianVouchesForSurroundsNoVote`.
+**Test.** `TestARestoredDiskThatIsVouchedForLooksLikeOneThatWasOff` passes, and has replaced the marked test.

@@ -69,3 +69,14 @@ A resharing does not help, since any threshold of old shares is the key for ever
 **Defences.** A folder is locked. A peer that is linked to two processes reports that, which counts as a start and ends the keeper's proof. A committee of 7 bears two.
 
 **Tests.** `TestACopyWhoseOriginalRunsUnheardLooksLikeItsSuccessor` compares the two copies' disks and clocks. `TestItTakesTwoLiarsOfFourToGetAValidatorSlashed` shows the edge on whole operators, and compares no inputs.
+
+## A vouch is true
+
+The rest of [S1345](../bugs/S1345.md), and [S1888](../bugs/S1888.md). **Worlds.** A member was off, and nothing finalises. Or it has voted with a high source, is restored, and its node's source has fallen. Both get a vouch.
+
+**Check.** This is the one assumption that we could drop, by deleting both commands. Then f + 1 reboots without finality would stop a validator until finality returns, which is while it leaks stake and the chain needs its votes. Any rule that ends that wait signs in both worlds, so we keep the one that waits for a person.
+The bug's file names a narrowing: refuse while f + 1 others report a higher source. It would stop no attack. The low vote needs 2f + 1 signers, who all report the low source, and that leaves f. In a true lock-out, f + 1 others can well report a high one. So it is not built.
+
+**Defences.** Nothing vouches by itself. A vouch gives no epoch and no pass of the start check. It is refused for an emptied store, and a person's also beside a due switch. It never goes under a source that the disk shows.
+
+**Test.** `TestARestoredDiskThatIsVouchedForLooksLikeOneThatWasOff`, for both commands, compares the disks byte for byte, and the clocks.

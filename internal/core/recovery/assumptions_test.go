@@ -75,38 +75,6 @@ func TestARestoredDiskThatIsVouchedForVotesOnce(t *testing.T) {
 	o.expectNoSecondVote(55, 4)
 }
 
-// Its node has since gone back to an old source.
-func TestARestoredDiskThatIsVouchedForSurroundsNoVote(t *testing.T) {
-	known.Bug(t, "S1345", "it may surround its vote of epoch 5")
-	o := keeper(t, 49)
-	old := o.image()
-	o.runTo(52, time.Second)
-	o.plans(52, 4)
-	o.signs(52, 4)
-	o.start(old)
-	o.runTo(65, time.Second)
-	o.refuses(65, 1)
-	if o.do(o.Vouch); o.Guard.Allows(o.validator(0), 65, o.vote(65, 1)) == nil {
-		t.Fatal("it may surround its vote of epoch 5")
-	}
-}
-
-// The pool's vouch is a mandate, so whoever has the guardian's key can give it.
-func TestARestoredDiskThatTheGuardianVouchesForSurroundsNoVote(t *testing.T) {
-	known.Bug(t, "S1888", "it may surround its vote of epoch 5")
-	o := keeper(t, 49)
-	old := o.image()
-	o.runTo(52, time.Second)
-	o.plans(52, 4)
-	o.signs(52, 4)
-	o.start(old)
-	o.runTo(65, time.Second)
-	o.refuses(65, 1)
-	if o.poolVouches(6); o.Guard.Allows(o.validator(0), 65, o.vote(65, 1)) == nil {
-		t.Fatal("it may surround its vote of epoch 5")
-	}
-}
-
 // All clocks are right, but the confirmed genesis is seven slots late.
 func TestAnOldDiskWithAWrongChainSpecVotesOnce(t *testing.T) {
 	known.Bug(t, "S1891", "it may vote again in epoch 5")

@@ -58,3 +58,37 @@ func TestACopyWhoseOriginalRunsUnheardLooksLikeItsSuccessor(t *testing.T) {
 	reported.runTo(55, time.Second)
 	reported.refuses(55, 3)
 }
+
+// The node names the source 1 in epoch 6. In the harmful world it had named 4 in epoch 5.
+func TestARestoredDiskThatIsVouchedForLooksLikeOneThatWasOff(t *testing.T) {
+	for name, vouch := range map[string]func(*operator){
+		"by a person":     func(o *operator) { o.do(o.Vouch) },
+		"by the guardian": func(o *operator) { o.poolVouches(6) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			off, restored, current, emptied := keeper(t, 49), keeper(t, 49), keeper(t, 49), startedIn(t, 52)
+			old := restored.image()
+			restored.votes(52, 4)
+			restored.start(old)
+			off.now = restored.now
+			off.start(off.image())
+			expectAlike(t, off, restored, func(o *operator) {
+				o.runTo(65, time.Second)
+				o.refuses(65, 1)
+				vouch(o)
+				o.allows(65, 1, nil)
+			})
+
+			// No vouch outweighs what the disk does show, nor counts for a disk that shows its loss.
+			current.votes(52, 4)
+			current.start(current.image())
+			for _, o := range []*operator{current, emptied} {
+				o.runTo(65, time.Second)
+				o.sees(65, 1)
+				if vouch(o); o.Guard.Allows(o.validator(0), 65, o.vote(65, 1)) == nil {
+					t.Error("it may surround a vote of epoch 5")
+				}
+			}
+		})
+	}
+}
