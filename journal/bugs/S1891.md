@@ -1,13 +1,19 @@
 # S1891: an old disk with a wrong chain spec votes again
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It lies outside the [safety assumptions](../../docs/safety.md#assumptions).
+**Status.** Fixed for each pool whose definition has a genesis time. Open for one that is older than its private network, and listed under the [known issues](../../docs/limits.md#known-issues).
 
 **Found by.** A reader of the README, as a way to slash with no marked test.
 
-**How it shows.** A member votes, and starts from a disk of the last epoch, with a confirmed genesis that is seven slots late. It owns that epoch again, although its clocks are right.
+**How it showed.** A member votes, and starts from a disk of the last epoch, with a confirmed genesis that is seven slots late. It owns that epoch again, although its clocks are right. Its node must name that genesis too, and hide the later blocks.
 
-**Why no fix is possible.** A late genesis acts as clocks that are all behind: see [S1343](S1343.md). On a network that is not built in, only a person can say which spec is true. `splitkey serve` refuses a spec that differs from the pool's, so the pool must have confirmed it too.
+**Wrong guess.** We had filed this as beyond any program: only a person can say which spec is true, and `serve` refuses one that is not the pool's. But a spec that is always late does no harm here, since all images of the disk then number the slots alike. The harm needs a spec that *changes*.
+A pool's cannot. An operator's could, by `chain-spec confirm` after `serve`. The operator then read no log, but still signed under a plan that it found or adopted, and its peers' plans could pass its start check.
 
-[The peers' clocks](../decisions/peer-clocks.md) do not help. They are wall clocks, and right here. Slots would not help either, since every member that serves the pool has the pool's spec, and so is late alike. One check could: a beacon node's head, which a late genesis puts in the future, already stops all signing. So the member's nodes must lag, or be of that wrong chain, too.
+**Fix.** An operator that has shares of a pool counts slots as that pool's definition does. `chain-spec confirm` refuses any other spec, and so do a start and a restart, since v0.3.1 may have confirmed one. With a definition lost, `confirm` refuses every change of the slots.
+In `model/keeper` the control `anyGenesis` gives a double vote. The rule only takes that step away, so the model shows the need for it and no more.
 
-**Test.** Expected to fail: `TestAnOldDiskWithAWrongChainSpecVotesOnce`.
+**Cost.** None in duties. An operator with shares of a pool whose own spec is wrong cannot be corrected, and must be made anew.
+
+**Not covered.** A start goes ahead if v0.3.1 has changed the spec and the definition is lost too.
+
+**Tests.** `TestNoChainSpecRenumbersTheSlotsOfAPoolsShares`, and the mutant `shares-sign-by-any-genesis`. Expected to fail: `TestAnOldDiskWithAWrongChainSpecVotesOnce`.

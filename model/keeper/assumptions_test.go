@@ -7,8 +7,10 @@ const (
 	wrongVouch flaw = "a person vouches for any disk"
 	unnoticed  flaw = "one member is resumed from a snapshot, and does not notice"
 	allBehind  flaw = "one member starts with all of its clocks in the last epoch"
+	newGenesis flaw = "one member is given a later genesis than its pool's"
 
-	fewClocks      flaw = "so it does, and the clocks of 2f-1 other members bear a start out"
+	anyGenesis     flaw = "one member starts by a later genesis than its pool's"
+	fewClocks      flaw = "one member's clocks are all behind, and those of 2f-1 others bear a start out"
 	vouchOwnsEpoch flaw = "a person vouches for any disk, and that gives the start epoch"
 )
 
@@ -19,9 +21,10 @@ func TestWhatEachBrokenAssumptionAllows(t *testing.T) {
 	search(t, "wrong vouches, and two slots", oneEpoch(wrongVouch), safe)
 	search(t, "wrong vouches, and two sources", rules{flaw: wrongVouch, epochs: 2, vouches: true}, safe)
 	search(t, "wrong vouches, and two epochs", rules{flaw: wrongVouch, vouches: true, bare: 3}, surroundVote)
-	for _, f := range []flaw{vouchOwnsEpoch, unnoticed, fewClocks} {
+	for _, f := range []flaw{vouchOwnsEpoch, unnoticed, fewClocks, anyGenesis} {
 		search(t, string(f), oneEpoch(f), doubleVote)
 	}
+	search(t, string(newGenesis), oneEpoch(newGenesis), safe)
 	behind := oneEpoch(allBehind)
 	search(t, string(allBehind), behind, safe)
 	behind.behindToo = 1
@@ -34,6 +37,9 @@ func (r *rules) vouchesWrongly() bool { return r.flaw == wrongVouch || r.flaw ==
 func (r *rules) goBack(c int8, try attempt) {
 	if r.flaw == unnoticed {
 		try("is resumed from just before its vote", none, func(n *member) { n.stored = 0 })
+	}
+	if r.flaw == anyGenesis { // with newGenesis that start is refused. Every wall clock is right, so no peer's holds it back
+		try("starts by a genesis that puts it in the last epoch", none, func(n *member) { r.start(n, c, none); n.owns = c / r.slots })
 	}
 	if r.flaw != allBehind && r.flaw != fewClocks {
 		return

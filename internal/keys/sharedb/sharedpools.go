@@ -41,3 +41,19 @@ func (c *Contents) HeldPools() map[manifest.Digest]bool {
 	}
 	return pools
 }
+
+// PoolsOfAnyShare is HeldPools, with the pools of which we have only earlier or pending shares.
+func (c *Contents) PoolsOfAnyShare() map[manifest.Digest]bool {
+	pools := map[manifest.Digest]bool{}
+	for _, v := range c.Validators {
+		for i := range v.Generations {
+			if held := &v.Generations[i]; held.Share != nil {
+				pools[held.Pool] = true
+			}
+		}
+	}
+	for _, pending := range c.Pending {
+		pools[pending.Pool] = true
+	}
+	return pools
+}

@@ -3,7 +3,9 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"sync/atomic"
 
@@ -70,15 +72,47 @@ func LatestRecord(dir string, contents *sharedb.Contents) manifest.OperatorRecor
 	return contents.Record
 }
 
+// checkSlotsStay fails if a record's chain spec would count the slots of a pool's shares in another way than that pool does.
+// Every image of a disk must number the slots alike, or one of them owns an epoch that another has planned.
+// A pool whose definition is lost is taken to count as the earlier record does.
+func checkSlotsStay(dir string, contents *sharedb.Contents, earlier, record manifest.OperatorRecord) error {
+	spec, held := record.ChainSpec(), contents.PoolsOfAnyShare()
+	if spec.IsZero() || len(held) == 0 {
+		return nil
+	}
+	pools, err := definitionsIn(dir)
+	if err != nil {
+		return err
+	}
+	undefined := maps.Clone(held)
+	for _, pool := range pools {
+		id, theirs := pool.ID(), pool.SpecWithGenesis(spec.GenesisTime)
+		if delete(undefined, id); held[id] && !theirs.CountsSlotsLike(spec) {
+			return fmt.Errorf("this operator has shares of pool %q, whose chain spec has %s. To sign by one that has %s could get them slashed. "+
+				"Run `splitkey chain-spec confirm` with a node that agrees with the pool. If the pool is wrong, make a new operator",
+				pool.Name, theirs.Timing(), spec.Timing())
+		}
+	}
+	if before := earlier.ChainSpec(); len(undefined) > 0 && !before.IsZero() && !before.CountsSlotsLike(spec) {
+		return errors.New("this operator has shares of a pool whose definition is lost, and another chain spec could get them slashed. " +
+			"First run `splitkey serve` with that definition")
+	}
+	return nil
+}
+
 // ConfirmChainSpec signs the operator record again with a chain spec that a person has confirmed, and writes its file.
 // The operator may be running. It takes up its first chain spec at once, and a later one at its next start.
 func ConfirmChainSpec(dir string, contents *sharedb.Contents, spec duty.ChainSpec) error {
-	record := LatestRecord(dir, contents)
+	earlier := LatestRecord(dir, contents)
+	record := earlier
 	if record.ConfirmedSpec != spec {
 		record.ConfirmedSpec = spec
 		record.Sequence++
 	}
 	record, err := record.Sign(contents.Identity)
+	if err == nil {
+		err = checkSlotsStay(dir, contents, earlier, record)
+	}
 	if err != nil {
 		return fmt.Errorf("%s was left as it is: %w", RecordFile, err)
 	}
