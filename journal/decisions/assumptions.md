@@ -14,7 +14,7 @@ The new test builds both worlds, compares what the member can see, and shows tha
 | Bug | What the argument missed | Now |
 |---|---|---|
 | [L964](../bugs/L964.md) | No program controls the copier, but a layout in which nothing moves towards the end serves every earlier size | Stays marked. The manual's promise of `tar` and `rsync` is withdrawn |
-| [S1891](../bugs/S1891.md) | The harm is a spec that changes, and a pool's cannot | Fixed, where the pool's definition has a genesis time |
+| [S1891](../bugs/S1891.md) | The harm is a spec that changes, and a pool's cannot | Fixed where the pool's definition has a genesis time. Otherwise the peers' clocks now show it, and the rest is S1343 |
 | [S1890](../bugs/S1890.md) | A member need not learn that its claim is taken, if it must keep learning that it is not | Stays marked |
 
 ## A TPM goes only forwards

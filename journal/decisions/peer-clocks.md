@@ -25,7 +25,7 @@ A member that is cut off from its start on writes no plan meanwhile. If it then 
 A peer of v0.3.1 whose clock was ahead as it linked, and was put right since, holds a member back for that lead after each of its starts, if another member is dead.
 
 **Not covered.** Clocks that are behind by under a second. The leaves of leanXMSS, which go by the start slot. A word that is delayed on its way makes its peer look behind.
-A wrong genesis ([S1891](../bugs/S1891.md)): wall clocks agree there. A frame with the slot in it would catch a member whose spec differs from its peers', but `serve` refuses that already, and v0.3.1 sends none.
+A wrong genesis was not covered at first, since wall clocks agree there. The frame now has the sender's too ([S1891](../bugs/S1891.md)).
 The seeded simulation has no links' greetings, so it runs without the rule. Whole operators, in virtual time and as processes, run with it.
 
 **Model.** In `model/keeper`, one member that is `allBehind` beside a liar gives nothing in 121,933 states. It gives a double vote if another honest member is behind too, or under the control `fewClocks`. The model only counts clocks: the arithmetic is tested in `recovery`.

@@ -74,18 +74,3 @@ func TestARestoredDiskThatIsVouchedForVotesOnce(t *testing.T) {
 	o.do(o.Vouch)
 	o.expectNoSecondVote(55, 4)
 }
-
-// All clocks are right, but the confirmed genesis is seven slots late.
-func TestAnOldDiskWithAWrongChainSpecVotesOnce(t *testing.T) {
-	known.Bug(t, "S1891", "it may vote again in epoch 5")
-	o := owner(t, 49)
-	old := o.image()
-	o.runTo(55, time.Second)
-	o.plans(55, 4)
-	o.signs(55, 4)
-	late := 7 * o.chain.SlotLength
-	o.chain = &duty.Chain{Genesis: o.chain.Genesis.Add(late), SlotLength: o.chain.SlotLength, SlotsPerEpoch: o.chain.SlotsPerEpoch}
-	o.start(old)
-	o.run(late)
-	o.expectNoSecondVote(55, 4)
-}

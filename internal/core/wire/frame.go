@@ -59,7 +59,7 @@ import (
 //   - 0x82, profile: no clock, and one `profile` record.
 //   - 0x83, the view of a start: no clock, and one `start view` record.
 //   - 0x84, absence, only to a peer that has announced it: no clock, and one `absence` record.
-//   - 0x85, the sender's wall clock, only to a peer that has announced it.
+//   - 0x85, the sender's wall clock and genesis time, only to a peer that has announced it.
 //   - 0x8a, address book: no clock, and one `address book page` record.
 
 const (

@@ -12,32 +12,33 @@ import (
 
 // Layout: An operator's clock
 //
-// The frame is the tag 0x85, and the sender's wall clock in Unix nanoseconds (8). It goes to a peer that has announced it:
+// The frame is the tag 0x85, the sender's wall clock in Unix nanoseconds (8), and its genesis time in Unix seconds (4), or zero
+// while it has none. It goes to a peer that has announced it:
 // on each new link, after each start, and for each view of a start that comes. A peer of v0.3.1 tells its clock in its token.
 
 const clockTag = 0x85
 
 func (o *operator) tellClock(to cluster.OperatorID) {
 	if links := o.openedLinks(); links.Knows(p2p.ID(to), clockTag) {
-		links.Send(p2p.ID(to), clockFrame(o.Now()))
+		links.Send(p2p.ID(to), clockFrame(o.Now(), o.pinned.confirmed().GenesisTime))
 	}
 }
 
-func clockFrame(wall time.Time) []byte {
-	return binary.BigEndian.AppendUint64([]byte{clockTag}, uint64(wall.UnixNano()))
+func clockFrame(wall time.Time, genesis uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{clockTag}, uint64(wall.UnixNano())), genesis)
 }
 
-func clockIn(frame []byte) (_ time.Time, isClock bool) {
-	if len(frame) != 1+8 || frame[0] != clockTag {
-		return time.Time{}, false
+func clockIn(frame []byte) (_ time.Time, genesis uint32, isClock bool) {
+	if len(frame) != 1+8+4 || frame[0] != clockTag {
+		return time.Time{}, 0, false
 	}
-	return time.Unix(0, int64(binary.BigEndian.Uint64(frame[1:]))), true
+	return time.Unix(0, int64(binary.BigEndian.Uint64(frame[1:]))), binary.BigEndian.Uint32(frame[1+8:]), true
 }
 
 // isStaleClock reports whether a frame has waited for its link, as for a peer that is being restored.
 // It would then bear out a start by clocks that are as far behind.
 func isStaleClock(frame []byte, now func() time.Time) bool {
-	wall, isClock := clockIn(frame)
+	wall, _, isClock := clockIn(frame)
 	return isClock && now().Sub(wall) > recovery.LargestSkew
 }
 
@@ -57,10 +58,17 @@ func (o *operator) takeView(from cluster.OperatorID, frame []byte) {
 	o.starts.Frame(from, frame)
 }
 
+// takeClock hears the time at which our chain spec has the slot that the peer is in. A pool that is older than its
+// chain has no genesis time, and a late one acts as clocks that are all behind.
 func (o *operator) takeClock(from cluster.OperatorID, frame []byte) {
-	if wall, isClock := clockIn(frame); isClock {
-		o.driver.HearPeerClock(from, wall)
+	wall, theirs, isClock := clockIn(frame)
+	if !isClock {
+		return
 	}
+	if ours := o.pinned.confirmed().GenesisTime; ours != 0 && theirs != 0 {
+		wall = wall.Add((time.Duration(ours) - time.Duration(theirs)) * time.Second)
+	}
+	o.driver.HearPeerClock(from, wall)
 }
 
 func (o *operator) takeToken(from cluster.OperatorID, frame []byte) {

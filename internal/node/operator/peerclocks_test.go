@@ -7,8 +7,8 @@ import (
 
 func TestAClockThatHasWaitedForItsLinkIsNotSent(t *testing.T) {
 	told := time.Unix(1_800_000_000, 5)
-	frame := clockFrame(told)
-	if got, isClock := clockIn(frame); !isClock || !got.Equal(told) {
+	frame := clockFrame(told, 7)
+	if got, genesis, isClock := clockIn(frame); !isClock || !got.Equal(told) || genesis != 7 {
 		t.Errorf("the frame has the clock %v", got)
 	}
 	for waited, want := range map[time.Duration]bool{time.Millisecond: false, time.Second: true} {
