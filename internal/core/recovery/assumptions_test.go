@@ -7,6 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/known"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
 // Each of these breaks an assumption. In the marked ones, an honest member then signs a conflict.
@@ -18,17 +19,11 @@ func (o *operator) expectNoSecondVote(s duty.Slot, source duty.Epoch) {
 	}
 }
 
-// restoredBehind has the operator vote in slot 55, and start from a disk of slot 49 with all of its clocks seven slots behind.
+// startBehind starts an image with all of its clocks behind, and runs until they show what the true time was.
 // So many of its three peers are as far behind, or lie.
-func restoredBehind(t *testing.T, alike cluster.OperatorID) *operator {
-	o := owner(t, 49)
-	old := o.image()
-	o.runTo(55, time.Second)
-	o.plans(55, 4)
-	o.signs(55, 4)
-	behind := 7 * o.chain.SlotLength
-	o.wallAhead, o.nodes[0].ahead = -behind, -behind
-	o.start(old)
+func (o *operator) startBehind(image *memdisk.Disk, behind time.Duration, alike cluster.OperatorID) {
+	o.wallAhead, o.nodes[0].ahead, o.frozen = -behind, -behind, behind
+	o.start(image)
 	o.Clock.AwaitPeers()
 	for peer := range cluster.OperatorID(3) {
 		if peer < alike {
@@ -38,6 +33,14 @@ func restoredBehind(t *testing.T, alike cluster.OperatorID) *operator {
 		}
 	}
 	o.run(behind)
+}
+
+// restoredBehind has the operator vote in slot 55, and start from a disk of slot 47 with all of its clocks seven slots behind.
+func restoredBehind(t *testing.T, alike cluster.OperatorID) *operator {
+	o := owner(t, 47)
+	old := o.image()
+	o.votes(55, 4)
+	o.startBehind(old, 7*o.chain.SlotLength, alike)
 	return o
 }
 
@@ -48,9 +51,15 @@ func TestAnOldDiskWhoseClocksAreAllBehindVotesOnce(t *testing.T) {
 	o.plans(65, 5)
 }
 
-func TestAnOldDiskWhoseClocksAndPeersAreAllBehindVotesOnce(t *testing.T) {
+// The image has the plan, and not the vote. Every peer's clock is right.
+func TestAnOldDiskWhoseClocksAreAllBehindVotesOnceUnderAPlanThatItFinds(t *testing.T) {
 	known.Bug(t, "S1343", "it may vote again in epoch 5")
-	restoredBehind(t, 2).expectNoSecondVote(55, 4)
+	o := owner(t, 51)
+	o.plans(55, 4)
+	old := o.image()
+	o.votes(55, 4)
+	o.startBehind(old, 2*o.chain.SlotLength, 0)
+	o.expectNoSecondVote(55, 4)
 }
 
 // The process carried on after the snapshot, and voted as slot 50 began.

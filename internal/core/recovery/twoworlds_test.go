@@ -92,3 +92,18 @@ func TestARestoredDiskThatIsVouchedForLooksLikeOneThatWasOff(t *testing.T) {
 		})
 	}
 }
+
+// In the harmless world the member restarts in slot 48, every clock is right, and the third peer is dead.
+func TestARestoreWithEveryClockBehindLooksLikeAnEarlierStart(t *testing.T) {
+	restarted := owner(t, 47)
+	restarted.runTo(48, time.Second)
+	restarted.start(restarted.image())
+	restarted.Clock.AwaitPeers()
+	restarted.hearsClock(2, 0)
+	restarted.hearsClock(3, 0)
+	restarted.runTo(55, time.Second)
+	expectAlike(t, restarted, restoredBehind(t, 2), func(o *operator) { o.plans(55, 4) })
+
+	// One peer that is behind too, or lies, is not enough.
+	restoredBehind(t, 1).refuses(55, 4)
+}
