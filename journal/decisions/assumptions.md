@@ -7,7 +7,7 @@
 **This fixes nothing.** Each way to be slashed that has a section here is just as open as before. It has left the known issues, and its marked test has given way to one that passes.
 
 Each argument names two worlds. A member has the same inputs in both. It must sign in the first, or a promise of duties breaks, and that signature slashes in the second.
-The new test builds both worlds, compares what the member can see, and shows that it signs in both. It also shows the nearest case that a defence does stop. If a later change lets a member tell the two apart, the test fails, and the assumption should shrink.
+The new test builds both worlds, compares what the member can see, and shows that it signs in both. It also shows the nearest case that a defence does stop. A test that passes proves no impossibility: it pins the edge, and the argument carries the rest.
 
 ## Those that have a fix
 
@@ -67,6 +67,7 @@ A resharing does not help, since any threshold of old shares is the key for ever
 [S1886](../bugs/S1886.md). **Worlds.** A member's fellow is dead, and two honest ones agree with it. Or that fellow is cut off, and the two say something else to it. For a copy: the original is dead, or it runs where the copy cannot hear it.
 
 **Check.** Liars that hold f + 1 shares need only f more for each of two signatures, and the honest members are 2f. A higher threshold bears more liars and fewer dead members, so it moves the bound and keeps it. A lease from the peers would stop a copy beside honest peers, but it is the liar's lease that both copies need, and a liar gives two. The argument holds.
+An operator also counts as running for two seconds after its death. The bug's file has a rule that might drop those two seconds, which nobody has run.
 
 **Defences.** A folder is locked. A peer that is linked to two processes reports that, which counts as a start and ends the keeper's proof. A committee of 7 bears two.
 
@@ -93,3 +94,13 @@ It does not hold for one member that is behind alone. [The peers' clocks](peer-c
 **Defences.** Every node's clock has a veto, a block from the future counts as a start, and a new plan needs 2f peers' clocks.
 
 **Test.** `TestARestoreWithEveryClockBehindLooksLikeAnEarlierStart` compares the disks byte for byte, and the clocks.
+
+## No memory is rolled back
+
+[S1344](../bugs/S1344.md). **Worlds.** A process gets no processor for 800 ms. Or it runs on and votes, and is then resumed from 800 ms before, with the host's clocks.
+
+**Check.** Whatever tells them apart must lie outside the snapshot. A peer would do, but only the liar and one cut-off member have heard the first run. Some hypervisors count resumptions for their guests. To read that before each signature would close the gap on those hosts alone, and we have none on which to try it. The argument holds.
+
+**Defences.** A stall of over a second, a jump of any clock and a block from the future each count as a start.
+
+**Test.** `TestAYoungSnapshotLooksLikeADelay`. The rig cannot copy a process, so there the two worlds are alike nearly by construction. What it pins is the edge: 800 ms passes, and 1,200 ms is a start.

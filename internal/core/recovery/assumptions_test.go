@@ -62,16 +62,6 @@ func TestAnOldDiskWhoseClocksAreAllBehindVotesOnceUnderAPlanThatItFinds(t *testi
 	o.expectNoSecondVote(55, 4)
 }
 
-// The process carried on after the snapshot, and voted as slot 50 began.
-func TestASnapshotOfUnderASecondVotesOnce(t *testing.T) {
-	known.Bug(t, "S1344", "it may vote again in epoch 5")
-	o := owner(t, 49)
-	o.runTo(50, -100*ms)
-	o.resume(800 * ms)
-	o.run(time.Second)
-	o.expectNoSecondVote(50, 4)
-}
-
 func TestARestoredDiskThatIsVouchedForVotesOnce(t *testing.T) {
 	o := keeper(t, 49)
 	old := o.image()

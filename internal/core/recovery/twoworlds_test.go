@@ -107,3 +107,37 @@ func TestARestoreWithEveryClockBehindLooksLikeAnEarlierStart(t *testing.T) {
 	// One peer that is behind too, or lies, is not enough.
 	restoredBehind(t, 1).refuses(55, 4)
 }
+
+// A machine is saved just before slot 50. Each run of the rig is the same until then, so one stands for the snapshot.
+func TestAYoungSnapshotLooksLikeADelay(t *testing.T) {
+	saved := func() *operator {
+		o := owner(t, 49)
+		o.runTo(50, -100*ms)
+		o.starts = 0
+		return o
+	}
+	resumed := func(age time.Duration) *operator {
+		o := saved()
+		o.resume(age)
+		o.frozen, o.wallAhead, o.wakeAt = 0, 0, o.wakeAt.Add(-age) // it gets the host's clocks
+		o.run(0)
+		return o
+	}
+	ranOn, delayed := saved(), saved()
+	expect(t, "what is saved", saved().inputs(), ranOn.inputs())
+	ranOn.run(200 * ms)
+	ranOn.plans(50, 4)
+	ranOn.signs(50, 4)
+
+	delayed.stall(800 * ms)
+	expectAlike(t, delayed, resumed(800*ms), func(o *operator) {
+		o.plans(50, 4)
+		expect(t, "slot 50 has begun", o.begun(50), true)
+	})
+
+	// One that is a second late for its timer counts as a start.
+	older := resumed(1200 * ms)
+	older.run(time.Second)
+	expect(t, "its starts", older.starts, 1)
+	older.expectNoSecondVote(50, 4)
+}
