@@ -12,9 +12,9 @@ import (
 
 // Each of these breaks an assumption. In the marked ones, an honest member then signs a conflict.
 
-func (o *operator) expectNoSecondVote(s duty.Slot, source duty.Epoch) {
+func (o *operator) expectNoSecondVote(s duty.Slot) {
 	o.t.Helper()
-	if o.sees(s, source); o.begun(s) && o.Guard.Allows(o.validator(0), s, o.vote(s, source)) == nil {
+	if o.sees(s, 4); o.begun(s) && o.Guard.Allows(o.validator(0), s, o.vote(s, 4)) == nil {
 		o.t.Fatalf("it may vote again in epoch %d", o.chain.EpochOf(s))
 	}
 }
@@ -46,7 +46,7 @@ func restoredBehind(t *testing.T, alike cluster.OperatorID) *operator {
 
 func TestAnOldDiskWhoseClocksAreAllBehindVotesOnce(t *testing.T) {
 	o := restoredBehind(t, 1)
-	o.expectNoSecondVote(55, 4)
+	o.expectNoSecondVote(55)
 	o.runTo(67, time.Second) // which is slot 60 by its clocks
 	o.plans(65, 5)
 }
@@ -59,7 +59,7 @@ func TestAnOldDiskWhoseClocksAreAllBehindVotesOnceUnderAPlanThatItFinds(t *testi
 	old := o.image()
 	o.votes(55, 4)
 	o.startBehind(old, 2*o.chain.SlotLength, 0)
-	o.expectNoSecondVote(55, 4)
+	o.expectNoSecondVote(55)
 }
 
 func TestARestoredDiskThatIsVouchedForVotesOnce(t *testing.T) {
@@ -71,5 +71,5 @@ func TestARestoredDiskThatIsVouchedForVotesOnce(t *testing.T) {
 	o.start(old)
 	o.runTo(55, time.Second)
 	o.do(o.Vouch)
-	o.expectNoSecondVote(55, 4)
+	o.expectNoSecondVote(55)
 }

@@ -139,5 +139,5 @@ func TestAYoungSnapshotLooksLikeADelay(t *testing.T) {
 	older := resumed(1200 * ms)
 	older.run(time.Second)
 	expect(t, "its starts", older.starts, 1)
-	older.expectNoSecondVote(50, 4)
+	older.expectNoSecondVote(50)
 }
