@@ -101,6 +101,6 @@ It does not hold for one member that is behind alone. [The peers' clocks](peer-c
 
 **Check.** Whatever tells them apart must lie outside the snapshot. A peer would do, but only the liar and one cut-off member have heard the first run. Some hypervisors count resumptions for their guests. To read that before each signature would close the gap on those hosts alone, and we have none on which to try it. The argument holds.
 
-**Defences.** A stall of over a second, a jump of any clock and a block from the future each count as a start.
+**Defences.** A stall of over a second, a jump of any clock and a block from the future each count as a start. To count the loss of all links too was tried, and is not cheap: the bug's file has the numbers.
 
 **Test.** `TestAYoungSnapshotLooksLikeADelay`. The rig cannot copy a process, so there the two worlds are alike nearly by construction. What it pins is the edge: 800 ms passes, and 1,200 ms is a start.
