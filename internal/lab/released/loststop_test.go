@@ -4,18 +4,21 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/tier"
+	"github.com/splitkey/splitkey/internal/pool/accounts"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/migration"
 )
@@ -45,6 +48,53 @@ func TestAStoppedKeyThatRestsIsNotBroughtBack(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAKeyThatIsNamedAsStoppedIsNoLongerThePools(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	revive(t, "943b0e31", func(r *revival) {
+		r.startAll(released.Operators)
+		key := r.Seen.Validators[theImport].PublicKey
+		r.must(r.tryMigration(migration.Choices{Stopped: []tbls.PublicKey{key}, NamesAllStops: true}))
+		from := r.overview().Epoch
+		r.must(r.lab.SetElsewhere(r.ctx, key, true))
+		time.Sleep(8 * epoch)
+
+		all := testpool.Must(r.pool.ExitableKeys(r.ctx))
+		if err := r.pool.CheckNoOthersSign(r.ctx); slices.Contains(all, key) || err == nil || !strings.Contains(err.Error(), key.String()) {
+			r.Errorf("an exit of all takes it: %v, and then says: %v", slices.Contains(all, key), err)
+		}
+		books := accounts.Open(r.TempDir(), r.pool, r.pool.Beacon.(*beacon.Client))
+		r.must(books.Learn(testpool.Must(r.pool.Look(r.ctx))))
+		report := testpool.Must(books.Report(r.ctx, accounts.Query{By: accounts.ByValidator, From: &from}))
+		r.must(report.Err())
+		isBooked := slices.ContainsFunc(report.Rows, func(row accounts.Group) bool { return *row.PublicKey == key })
+		if isBooked || len(report.Rows) != len(all) || len(report.UnseenStops) != 1 {
+			r.Errorf("it is booked: %v, among %d rows, with the unseen stops %v", isBooked, len(report.Rows), report.UnseenStops)
+		}
+	})
+}
+
+func TestAStopThatIsNamedAfterTheMigrationIsNotCalledDone(t *testing.T) {
+	tier.Slow(t)
+	for name, want := range map[string]error{"the opening has halted it": nil, "it has not": migration.ErrStopsTooLate} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			revive(t, "943b0e31", func(r *revival) {
+				r.startAll(released.Operators)
+				named := migration.Choices{Stopped: []tbls.PublicKey{r.Seen.Validators[theImport].PublicKey}, NamesAllStops: true}
+				first := named
+				if want != nil {
+					first.Stopped = nil
+				}
+				r.must(r.tryMigration(first))
+				if err := r.tryMigration(named); !errors.Is(err, want) {
+					r.Errorf("the repeat gives %v, want %v", err, want)
+				}
+			})
+		})
+	}
 }
 
 func TestAMigrationWaitsOutTheLastVotesAndDoubtsLaterOnes(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -75,6 +76,26 @@ func (k *Keeper) learnTenures(look coordinator.Look, roll *Roll) error {
 		_ = disk.Save(path, withChecksum(handoversFormat.Encode(&file))) // a folder that we may only read still gives reports
 	}
 	return err
+}
+
+// endHaltedImports gives a key that may have been stopped an unseen stop at the migration. What it earns from then on is
+// another client's work.
+func (r *Roll) endHaltedImports(look coordinator.Look) error {
+	final, _ := look.Final()
+	openedIn := sync.OnceValues(look.OpenedIn)
+	for logged := range final.Validators() {
+		if !logged.MayHaveBeenStopped() {
+			continue
+		}
+		from, err := openedIn()
+		if err != nil {
+			return err
+		}
+		v := &r.Validators[logged.Position]
+		v.Tenures = append(v.Tenures, survey.Tenure{Generation: uint32(len(v.Members)), From: from, Guessed: true})
+		v.Members = append(v.Members, nil)
+	}
+	return nil
 }
 
 func (k *Keeper) readHandovers(path string) (map[int][]survey.Tenure, error) {

@@ -172,5 +172,8 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 		}
 		roll.Validators[v.Position] = entry
 	}
-	return roll, k.learnTenures(look, roll)
+	if err := k.learnTenures(look, roll); err != nil {
+		return nil, err
+	}
+	return roll, roll.endHaltedImports(look)
 }

@@ -186,12 +186,12 @@ func (p *Pool) checkExitMandates(mandates []mandate.Mandate) error {
 }
 
 // ExitableKeys returns the keys of all validators that an exit could end. A given-up key is among them if the chain has it
-// with our address.
+// with our address. One that may have been stopped is not, since it must be named.
 func (p *Pool) ExitableKeys(ctx context.Context) (keys []tbls.PublicKey, _ error) {
 	if err := p.newCommand(ctx).readIfPossible(); err != nil {
 		return nil, err
 	}
-	all, _ := planner.Find(filter(p.State().InOrder(), func(v *validator) bool { return !v.Stopped() }), nil)
+	all, _ := planner.Find(filter(p.State().InOrder(), func(v *validator) bool { return !v.Stopped() && !v.MayHaveBeenStopped() }), nil)
 	givenUp := filter(all, func(v *validator) bool { return v.GivenUp })
 	if len(givenUp) == 0 {
 		return keysOf(all), nil
@@ -202,21 +202,34 @@ func (p *Pool) ExitableKeys(ctx context.Context) (keys []tbls.PublicKey, _ error
 	})), err
 }
 
-// CheckNoOthersSign fails if members may sign for keys whose stop is unfinished. An exit of all validators leaves those
-// active. It needs the log read.
+// CheckNoOthersSign fails if members may sign for keys whose stop is unfinished, or if the migration has halted an import.
+// An exit of all validators leaves those active. It needs the log read.
 func (p *Pool) CheckNoOthersSign(ctx context.Context) error {
 	stops, err := p.newCommand(ctx).unfinishedStops(anybody)
-	if err != nil || len(stops) == 0 {
+	if err != nil {
 		return err
 	}
 	var keys []tbls.PublicKey
 	for _, k := range stops {
 		keys = append(keys, k.PublicKey)
 	}
+	halted := keysOf(filter(p.State().InOrder(), (*validator).MayHaveBeenStopped))
+	return errors.Join(
+		p.checkLeaving(ctx, keys, "the stop of %d validators is unfinished, such as %v: run `splitkey pool stop` again, "+
+			"and exit them with their keystores"),
+		p.checkLeaving(ctx, halted, "the migration has halted %d imported keys, such as %v, which their owners may run by now: "+
+			"name each that the pool has not stopped to `splitkey pool exit`"),
+	)
+}
+
+// checkLeaving fails unless the chain shows each of some keys as leaving. The format takes the others' count, and the first.
+func (p *Pool) checkLeaving(ctx context.Context, keys []tbls.PublicKey, format string) error {
+	if len(keys) == 0 {
+		return nil
+	}
 	onChain, err := p.OnChain(ctx, keys)
 	if keys = filter(keys, func(key tbls.PublicKey) bool { return !onChain[key].Status.Leaving() }); err != nil || len(keys) == 0 {
 		return err
 	}
-	return fmt.Errorf("the stop of %d validators is unfinished, such as %v: run `splitkey pool stop` again, "+
-		"and exit them with their keystores", len(keys), keys[0])
+	return fmt.Errorf(format, len(keys), keys[0])
 }

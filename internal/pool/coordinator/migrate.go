@@ -111,6 +111,14 @@ func (p *Pool) Unmigrated() *migration.OldLog {
 //
 // The pool always gets a new hot key. The old log does not show a revocation, and those who knew of one may be gone.
 func (p *Pool) Migrate(ctx context.Context, choices migration.Choices, cost vault.Cost, announce func(*migration.OldLog)) error {
+	err := p.migrate(ctx, choices, cost, announce)
+	if p.State().Opened { // perhaps by another run, whose opening halts other keys
+		err = errors.Join(migration.CheckStopped(p.State(), choices.Stopped), err)
+	}
+	return err
+}
+
+func (p *Pool) migrate(ctx context.Context, choices migration.Choices, cost vault.Cost, announce func(*migration.OldLog)) error {
 	if !p.Definition().HasOldLog() {
 		return errors.New("this pool began on the chain, and has nothing to migrate")
 	}
@@ -252,7 +260,8 @@ type Halt struct {
 	Key tbls.PublicKey
 	// Unconfirmed is empty once 2f+1 members have stopped for good. Until then it has those that have not said so.
 	// It says nothing of holders that the log does not name.
-	Unconfirmed []cluster.OperatorID
+	Unconfirmed        []cluster.OperatorID
+	MayHaveBeenStopped bool
 }
 
 // Halts asks the members of each halted key whether they have stopped.
@@ -261,7 +270,7 @@ func (p *Pool) Halts(ctx context.Context) (halts []Halt) {
 	var keys survey.Snapshot
 	p.newCommand(ctx).ask(func(conns *calls.Conns) { keys = survey.Holdings(conns, halted) })
 	for _, v := range halted {
-		halts = append(halts, Halt{v.PublicKey, migration.Unstopped(keys[v.ValidatorID])})
+		halts = append(halts, Halt{v.PublicKey, migration.Unstopped(keys[v.ValidatorID]), v.MayHaveBeenStopped()})
 	}
 	return halts
 }

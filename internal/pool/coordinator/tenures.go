@@ -21,6 +21,19 @@ import (
 // Final returns the state of the records that are final, and the epoch before which all are.
 func (l Look) Final() (*poolstate.State, duty.Epoch) { return l.c.FinalState(), l.c.log.FinalEpoch() }
 
+// OpenedIn returns the epoch of the record that has migrated the pool.
+func (l Look) OpenedIn() (duty.Epoch, error) {
+	for event, err := range l.c.Events() {
+		if err != nil {
+			return 0, err
+		}
+		if event.After.Opened {
+			return event.After.EpochAt(event.After.Time.Time()), nil
+		}
+	}
+	return 0, poolstate.ErrLaneClosed
+}
+
 // Tenures tells take when each generation of some validators began, and whether that is settled.
 // Certificates are slow to fetch and to verify. So past the first validators, it goes by the members' word.
 func (l Look) Tenures(validators []*poolstate.Validator, take func(position int, _ []survey.Tenure, isSettled bool)) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -47,17 +48,37 @@ func (l *OldLog) stopDoubts(stopped, resuming []tbls.PublicKey, order *mandate.O
 	return doubts, nil
 }
 
-// checkStopsNamed fails if some keys that would sign again are imported, unless the guardian has said which it has stopped.
-func (l *OldLog) checkStopsNamed(resuming []tbls.PublicKey, choices Choices) error {
-	imported := slices.DeleteFunc(slices.Clone(resuming), func(key tbls.PublicKey) bool {
-		v := l.State.Validators[manifest.ImportID(key)]
-		return v == nil || v.Stopped()
-	})
+// checkStopsNamed fails if an imported key could sign again, unless the guardian has said which it has stopped.
+// That includes a key whose members have yet to check it, since a next client that rests passes their check too.
+func (l *OldLog) checkStopsNamed(doubts []Doubt, choices Choices) error {
+	var imported []tbls.PublicKey
+	for _, v := range l.State.InOrder() {
+		if v.ValidatorID == manifest.ImportID(v.PublicKey) && len(v.Generations) > 0 && !v.HasLeft() {
+			imported = append(imported, v.PublicKey)
+		}
+	}
+	imported = unhalted(imported, doubts)
 	if len(imported) == 0 || choices.NamesAllStops {
 		return nil
 	}
 	return fmt.Errorf("%w. The log has %d that are not stopped, such as %v. One that runs elsewhere by now would be SLASHED. "+
 		"So name with --stopped each key that this pool has ever stopped, or give --stopped none", ErrStopsUnnamed, len(imported), imported[0])
+}
+
+// ErrStopsTooLate is for a guardian that names a stopped key after the opening, which alone could halt it.
+var ErrStopsTooLate = errors.New("the pool has migrated, so --stopped can halt no key any more")
+
+// CheckStopped fails unless a migrated pool has ended each of some keys that the guardian names as stopped.
+func CheckStopped(opened *poolstate.State, stopped []tbls.PublicKey) error {
+	for _, key := range stopped {
+		if v := opened.Validator(manifest.ImportID(key)); v == nil {
+			return fmt.Errorf("%v is no imported key of this pool", key)
+		} else if !v.Halted && !v.HasLeft() {
+			return fmt.Errorf("%w, and THE POOL SIGNS WITH %v. Keep every other client of such a key off, or it will be SLASHED, "+
+				"until `splitkey pool stop` has stopped it again", ErrStopsTooLate, key)
+		}
+	}
+	return nil
 }
 
 // liveDoubts has those of some keys that vote, although upgraded members sign nothing before the opening.

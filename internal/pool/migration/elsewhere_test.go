@@ -47,3 +47,15 @@ func TestADraftIsStaleOnceItsKeyVotes(t *testing.T) {
 	halting := testpool.Must(f.draft(Choices{Accepted: []tbls.PublicKey{key}}))
 	testpool.Must(0, f.read(manifest.Digest{}).CheckDraft(t.Context(), f.store(), halting, f.watch))
 }
+
+// Its members' own check cannot see a next client that rests.
+func TestTheGuardianIsAskedAboutAnImportThatAwaitsItsCheck(t *testing.T) {
+	f := newFleet(t)
+	f.each(testpool.IDs(5, 8), func(o *operator) { o.isChecking = true })
+	if _, err := f.read(manifest.Digest{}).Opening(t.Context(), f.store(), present, Choices{}, f.watch); !errors.Is(err, ErrStopsUnnamed) {
+		t.Errorf("with no word, it gives %v", err)
+	}
+	if !f.open(testpool.Must(f.draft(Choices{Stopped: []tbls.PublicKey{key}}))).InOrder()[0].Halted {
+		t.Error("the key that is named is not halted")
+	}
+}

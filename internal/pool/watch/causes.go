@@ -166,7 +166,8 @@ var (
 	keyHalted = define(kind{
 		cause: "key_halted", severity: Critical, effect: blocking, title: "The migration has halted keys",
 		fix: "Other members may hold them than the log names, so each member stops for good once it has read the halt. " +
-			"One on v0.2.0 never reads it, so never run these keys elsewhere. Run `splitkey pool exit` for each.",
+			"One on v0.2.0 never reads it, so never run these keys elsewhere. Run `splitkey pool exit` for each, " +
+			"but for one that the pool had stopped: that is its owner's.",
 	})
 	lockedOut = define(kind{
 		cause: "locked_out", severity: Critical, effect: blocking, title: "Validators are locked out while the chain does not finalise",
