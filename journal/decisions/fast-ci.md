@@ -1,6 +1,6 @@
 # CI in a quarter of an hour
 
-**2027-01-08 · from 943b0e31 · holds**
+**2027-01-08 · from 943b0e31 · holds, except for its times and its lists of tests: see [test-tiers](test-tiers.md)**
 
 **Result:** `.ci/run` takes 743 s on 32 idle cores with a warm build cache, where it had taken 2,994 s and 3,077 s. Beside other work it took 907 to 1,017 s.
 `make test` takes about seven minutes on two cores, where it took 942 s.
