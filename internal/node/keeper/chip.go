@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -61,6 +63,7 @@ type chip struct {
 
 	mu        sync.Mutex    // held while the TPM works
 	holds     *tpm.Contents // nil unless we know
+	readAt    time.Time     // when the last read began
 	lastPlans time.Time
 	owesStamp bool // it was left blank for the rest of a burst, or until there is a stamp for it
 }
@@ -94,7 +97,12 @@ func (c *chip) note(contents tpm.Contents, err error) error {
 func (c *chip) hold(contents tpm.Contents) error {
 	c.leftBlank.Store(false)
 	if c.holds == nil || *c.holds != contents {
-		if err := c.note(contents, c.tpm.Write(contents)); err != nil {
+		err := c.note(contents, c.tpm.Write(contents))
+		// A TPM cannot compare before it writes. If we hung since our read, a copy may have run, and this write hides that.
+		if contents != c.blank && time.Since(c.readAt) > recovery.CopyDelay {
+			c.noteTwin()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -106,6 +114,7 @@ func (c *chip) hold(contents tpm.Contents) error {
 // It blanks the cell if a twin has run.
 func (c *chip) refresh() error {
 	before := c.holds
+	c.readAt = time.Now()
 	if err := c.note(c.tpm.Read()); err != nil {
 		return err
 	}
@@ -194,5 +203,9 @@ func (c *chip) leave() error {
 	if !known {
 		return nil
 	}
-	return c.hold(s.encode())
+	err := c.hold(s.encode())
+	if c.owesBlank.Load() { // no chores follow a stop
+		err = errors.Join(err, c.refresh())
+	}
+	return err
 }
