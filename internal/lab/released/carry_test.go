@@ -1,6 +1,7 @@
 package released_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/tier"
@@ -62,6 +64,13 @@ func TestNeitherFreshFoldersNorAVouchSignBeforeTheMigration(t *testing.T) {
 	}
 }
 
+// whenServing is a keeper that runs a function once its worker has opened the engine, before any work in the background.
+type whenServing func()
+
+func (f whenServing) Serving() { f() }
+
+func (whenServing) CheckSuccessor(context.Context) error { return nil }
+
 // With no execution node, only the folder's own copy of the log can carry them. No start may wait for a later look at it.
 func TestSharesThatAnEarlierReleaseHasMigratedAreInServiceFromTheStart(t *testing.T) {
 	t.Parallel()
@@ -69,10 +78,12 @@ func TestSharesThatAnEarlierReleaseHasMigratedAreInServiceFromTheStart(t *testin
 		r.replayLane()
 		r.loseExecutionNodes("alice")
 		r.load = func() { time.Sleep(time.Second) }
+		var count sharedb.Count
+		r.parent = whenServing(func() { count = r.vaultOf("alice").Count() })
 		defer r.startForAWhile("alice")()
 		time.Sleep(time.Second + time.Millisecond)
-		if count := r.vaultOf("alice").Count(); count.AwaitMigration > 0 || count.Validators != len(r.Seen.Validators) {
-			r.Errorf("once its log is loaded, the vault has %+v", count)
+		if synctest.Wait(); count.AwaitMigration > 0 || count.Validators != len(r.Seen.Validators) {
+			r.Errorf("as it begins to serve, the vault has %+v", count)
 		}
 		r.expectConcern("alice", "")
 	})

@@ -66,10 +66,10 @@ func TestAnOpeningThatLacksAGeneratedKeyBringsBackNoFormerMembers(t *testing.T) 
 				h.Fatal("the pool has not migrated")
 			}
 			time.Sleep(2 * epoch)
-			for i, votes := range h.votesIn(5) {
-				if isLeftOut := i == validator; isLeftOut && votes > 0 || !isLeftOut && votes < 4 {
-					h.Errorf("validator %d has landed %d votes, and is left out: %v", i, votes, isLeftOut)
-				}
+			before := h.overview().Validators[validator].Attestations.Landed
+			h.expectEveryKeyToSign("after the migration", validator)
+			if votes := h.overview().Validators[validator].Attestations.Landed - before; votes > 0 {
+				h.Errorf("the left-out key has landed %d votes", votes)
 			}
 			h.judge()
 			for _, name := range []string{"alice", "frank"} {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -47,6 +48,7 @@ type revival struct {
 	lab       *chain.Client
 	pool      *coordinator.Pool
 	load      func()             // see operator.Seams
+	parent    operator.Parent    // see operator.Controls
 	onListen  func(http.Handler) // with blocks, see chain.Config
 	blocks    *ledger.Ledger
 }
@@ -179,7 +181,7 @@ func (r *revival) startOperator(name string) {
 	r.running.Go(func() {
 		log := config.OpenLog(logFile)
 		unlock := func(string) (vault.Password, error) { return released.Password, nil }
-		err := operator.Run(r.ctx, r.Path(name), config, unlock, log, operator.Controls{}, operator.Seams{Sockets: r.host, Monotonic: r.monotonic, Load: r.load})
+		err := operator.Run(r.ctx, r.Path(name), config, unlock, log, operator.Controls{Parent: r.parent}, operator.Seams{Sockets: r.host, Monotonic: r.monotonic, Load: r.load})
 		log.Close()
 		if err = errors.Join(err, logFile.Close()); err != nil || r.ctx.Err() == nil {
 			r.Errorf("%s has stopped: %v", name, err)
@@ -188,13 +190,16 @@ func (r *revival) startOperator(name string) {
 }
 
 // expectEveryKeyToSign allows some epochs for a start or a handover, and then wants every duty of the next ones.
-func (r *revival) expectEveryKeyToSign(when string) {
+func (r *revival) expectEveryKeyToSign(when string, butFor ...int) {
 	const epochs = 5
 	// A validator's slot differs from epoch to epoch, so the count begins just before an epoch does.
 	time.Sleep(4*epoch - (time.Since(r.ChainStart)+time.Millisecond)%epoch)
 	before := r.overview()
 	time.Sleep(epochs * epoch)
 	for i, v := range r.overview().Validators {
+		if slices.Contains(butFor, i) {
+			continue
+		}
 		was := before.Validators[i]
 		votes, blocks := v.Attestations.Landed-was.Attestations.Landed, v.Proposals.Landed-was.Proposals.Landed
 		if owed := v.Proposals.Owed - was.Proposals.Owed; votes != epochs || blocks != owed || v.Slashed {

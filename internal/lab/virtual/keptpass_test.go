@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -105,6 +106,29 @@ func TestAWorkerThatIsBackLateAtAHandoverCostsNoEpoch(t *testing.T) {
 		n.Operator(3).Start()
 		n.ExpectAllLanded(n.StartOf(first), 48)
 	})
+}
+
+// The mark above takes any loss. This bounds it, and keeps the demand for a worker that is back at once.
+func TestOnlyALongAbsenceOfAWorkerCostsAHandoverOneEpoch(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		diesAt float64
+		costs  duty.Epoch
+	}{"43 s": {-0.1, 1}, "1.2 s": {3.4, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			virtual.Run(t, oneSpare(mayMissDuties...), func(n *virtual.Network) {
+				n.Operator(4).Kill()
+				n.RunTo(1)
+				first := n.Pool.DieAtSwitch(replaceFour(5))
+				runInto(n, first-1, c.diesAt)
+				n.Operator(3).KillWorker()
+				runInto(n, first-1, 3.5)
+				n.Operator(3).Start()
+				n.ExpectAllLanded(n.StartOf(first+c.costs), 48)
+			})
+		})
+	}
 }
 
 // The reboots cost the period's blocks, and the crashes fall into that gap. The next period begins in slot 16.
