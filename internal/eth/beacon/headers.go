@@ -43,7 +43,7 @@ func (a headerAnswer) header() Header {
 // readHeader returns the header of a block, which is named by headID, its slot or its root.
 func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
 	r := request{path: headersPath + id}
-	answer, err := callForData[headerAnswer](ctx, n, r)
+	answer, err := callForDataOf(ctx, n, r, func(a headerAnswer, block duty.Root) bool { return a.Root == block })
 	if err != nil {
 		return Header{}, err
 	}

@@ -193,7 +193,12 @@ func (n *node) post(ctx context.Context, r request) error {
 }
 
 // callForData sends a request and returns the data of its JSON answer.
-func callForData[T any](ctx context.Context, n *node, r request) (data T, err error) {
+func callForData[T any](ctx context.Context, n *node, r request) (T, error) {
+	return callForDataOf(ctx, n, r, func(T, duty.Root) bool { return true })
+}
+
+// callForDataOf takes an optimistic answer only if it is about the block whose payload the node awaits.
+func callForDataOf[T any](ctx context.Context, n *node, r request, isAbout func(T, duty.Root) bool) (data T, err error) {
 	body, _, err := n.call(ctx, r)
 	if err != nil {
 		return data, err
@@ -202,7 +207,7 @@ func callForData[T any](ctx context.Context, n *node, r request) (data T, err er
 		return data, n.failed(r, err)
 	}
 	parsed, isOptimistic, err := unwrap[T](body)
-	if isOptimistic && n.awaitingPayload() == (verifiedBlock{}) {
+	if awaited := n.awaitingPayload(); isOptimistic && (awaited == verifiedBlock{} || !isAbout(parsed, awaited.root)) {
 		err = errOptimistic
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -61,6 +62,21 @@ func TestABidCountsOnlyOnceItsOwnPayloadIsValidated(t *testing.T) {
 		}
 		if past.node.http.Transport = (blockOfSlot9{optimistic: true}); past.HasValidated(r.t.Context(), head) {
 			t.Error("an optimistic node's envelope counts")
+		}
+	})
+}
+
+// Under Izar only its header shows that a block is optimistic.
+func TestTheExcuseForOneBlocksPayloadCoversNoOtherHeader(t *testing.T) {
+	several(t, 1, func(r *rig) {
+		ok(r.client.Chain(r.t.Context())).SetForks([]duty.Fork{{Name: duty.Gloas}})
+		n := r.client.Pasts()[0].node
+		n.http.Transport = blockOfSlot9{optimistic: true}
+		for verified, want := range map[duty.Root]bool{{9}: true, {8}: false} {
+			n.update(func(h *health) { h.verified = verifiedBlock{9, verified, n.monotonic() + time.Hour} })
+			if _, err := n.readHeader(r.t.Context(), headID); (err == nil) != want {
+				t.Errorf("the node has verified block %v, and its optimistic header of block %v gives: %v", verified, duty.Root{9}, err)
+			}
 		}
 	})
 }
