@@ -14,7 +14,7 @@
 
 **An attempt that failed.** We let no failed receipt buy a nonce. The marked test then passed, as did 24 more of the wallet's 26. `TestRecordsLandThoughAReorgMakesThemTheirLanesFirst` failed: after an honest reorg, no record landed. And the payment only moves to the repeat. That must send again after such a reorg, and a liar that also hides the record shows it the same answers. The attempt was taken out.
 
-**The second fix.** So the command no longer decides on one node's word. It pays again only if a second node shows the failed receipt, or the same log with the void record. With a second node that is silent it waits, and with none it stops and says how to go on. A URL that is named twice is one node. The test of the reorg has a second node now.
+**The second fix.** So the command no longer decides on one node's word. It pays again only if a second node shows the failed receipt, or the same log with the void record. With a second node that is silent it waits, and with none it stops and says how to go on. URLs with the same host and port are one node, and so are the spellings of loopback. Two other names of one machine still count as two: nothing that a node says could show that. The test of the reorg has a second node now.
 
 **Cost.** After such a reorg, a pool with one node must run its command again. One request to each fallback after a failed receipt, and two before a void record is sent again. A fallback on another branch ends such a command after five minutes, with both nodes' names.
 

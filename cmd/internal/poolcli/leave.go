@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/migrate"
@@ -262,7 +263,7 @@ All of the pool's beacon nodes must agree, and so must those of f+1 members. Nam
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 			urls, _ := o.beaconURLs() // withPool has read them
-			if countServers(urls) < 2 && !*oneNode {
+			if beacon.CountServers(urls) < 2 && !*oneNode {
 				return errors.New("if the members use your only beacon node too, its word alone would erase keys: " +
 					"name a second node with --beacon, or see --one-node; nothing was changed")
 			}

@@ -102,9 +102,9 @@ func (c *Client) Anew(consensus *beacon.Client, knowing []*Client) *Client {
 // IsSameAs reports whether two clients reach the same node in the same way.
 func (c *Client) IsSameAs(other *Client) bool { return c.endpoint.Equal(other.endpoint) }
 
-// Others returns those of some clients that reach another node.
+// Others returns those of some clients that reach another host or port.
 func (c *Client) Others(nodes []*Client) []*Client {
-	return slices.DeleteFunc(slices.Clone(nodes), c.IsSameAs)
+	return slices.DeleteFunc(slices.Clone(nodes), func(other *Client) bool { return c.endpoint.SharesServer(other.endpoint) })
 }
 
 // Close drops the connections that are not in use.

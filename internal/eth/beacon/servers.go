@@ -1,4 +1,4 @@
-package poolcli
+package beacon
 
 import (
 	"cmp"
@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// countServers returns how many different hosts and ports some URLs name. A path or a key can differ on one node.
-func countServers(urls []string) int {
+// CountServers returns how many different hosts and ports some URLs name. A path or a key can differ on one node.
+func CountServers(urls []string) int {
 	servers := map[string]bool{}
 	for _, text := range urls {
 		if !strings.Contains(text, "://") {
@@ -28,4 +28,9 @@ func countServers(urls []string) int {
 		servers[net.JoinHostPort(host, port)] = true
 	}
 	return len(servers)
+}
+
+// SharesServer reports whether two endpoints have the same host and port.
+func (e Endpoint) SharesServer(other Endpoint) bool {
+	return CountServers([]string{e.at.typed, other.at.typed}) == 1
 }

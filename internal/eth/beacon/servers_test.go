@@ -1,4 +1,4 @@
-package poolcli
+package beacon
 
 import (
 	"strings"
@@ -14,7 +14,7 @@ func TestOneNodeUnderTwoURLsCountsOnce(t *testing.T) {
 		"http://a:5052 http://a:5053":                            2,
 		"http://a:5052 http://b:5052":                            2,
 	} {
-		if got := countServers(strings.Fields(urls)); got != want {
+		if got := CountServers(strings.Fields(urls)); got != want {
 			t.Errorf("%s: got %d, want %d", urls, got, want)
 		}
 	}
