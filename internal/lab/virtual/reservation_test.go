@@ -12,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/absences"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -90,6 +91,34 @@ func TestAYesReservesTheAbsenceUntilItEnds(t *testing.T) {
 		expectAdvice(n, "before the end", reserve(n, 4), false, "operator-3 has reserved")
 		n.RunTo(100.5)
 		expectAdvice(n, "after the end", reserve(n, 4), true, "")
+	})
+}
+
+func TestAReservationOutlastsACrashOfTheWorker(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M2222", "a second member, after the crash: want false")
+	virtual.Run(t, virtual.Options{Scenario: quietEpochs(28)}, func(n *virtual.Network) {
+		n.RunTo(10.5)
+		expectAdvice(n, "the first member", reserve(n, 1), true, "")
+		n.Operator(1).KillWorker()
+		n.RunFor(time.Second)
+		n.Operator(1).Start()
+		n.RunTo(24.5)
+		expectAdvice(n, "a second member, after the crash", reserve(n, 2), false, "operator-1")
+	})
+}
+
+func TestACommitteesOnlyTwoForwardersDoNotBothHearYes(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M2223", "the second forwarder: want false")
+	options := aCommitteeAndSpares(2, 24)
+	options.Before = hideTheCommittee
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(20.5)
+		expectLinks(n, 3, n.Operator(1))
+		expectAdvice(n, "the first forwarder", reserve(n, 5), true, "")
+		n.RunFor(time.Second)
+		expectAdvice(n, "the second forwarder", reserve(n, 6), false, "")
 	})
 }
 
