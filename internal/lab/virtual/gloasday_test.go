@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -62,6 +63,37 @@ preparation: true, builder_share: ` + builders + "}",
 				}
 			}
 		})
+	}
+}
+
+// The restarts fall after a slot's votes, and one after the other, so they cost nothing by themselves.
+func TestTwoRestartsAfterALatePolicyCostNoBlock(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M2224", `blocks were lost after two restarts`)
+	options := virtual.Options{
+		Scenario: "{slots: 64, slots_per_epoch: 8, validators: 8, proposal_share: 1, block_kb: 4, gloas_epoch: 0, preparation: true}",
+		Allow:    append([]audit.Rule{audit.WrongBlock, audit.LostFees}, mayMissDuties...),
+	}
+	result := virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(1)
+		n.Ledger.StallFinality(true)
+		from := n.Chain.EpochOf(n.Slot(40))
+		together(func() {
+			n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+				_, err := p.SetPolicy(ctx, from, func(policy *manifest.Policy) { policy.FeeRecipient = duty.Address{0xfe, 0xe5} })
+				return nil, err
+			})
+		}, func() {
+			n.RunTo(40.5)
+			n.Ledger.StallFinality(false)
+			for id := range uint32(2) {
+				n.RunTo(42.6 + float64(id))
+				n.Operator(id + 1).Restart(100 * time.Millisecond)
+			}
+		})
+	})
+	if r := result.Report; r.LandedProposals < r.Proposals-1 { // the first slot of all has no preferences
+		t.Errorf("%d blocks were lost after two restarts", r.Proposals-1-r.LandedProposals)
 	}
 }
 
