@@ -2,7 +2,10 @@ package released_test
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/tier"
+	"github.com/splitkey/splitkey/internal/node/operator"
 )
 
 // generatedKey puts one of the fixture's generated keys together from its shares.
@@ -74,6 +78,37 @@ func TestAnOpeningThatLacksAGeneratedKeyBringsBackNoFormerMembers(t *testing.T) 
 			h.judge()
 			for _, name := range []string{"alice", "frank"} {
 				h.expectConcern(name, "the migration of tidewell has left out 1 validator")
+			}
+		})
+	})
+}
+
+// A restart of the service comes with no check of the vault. Nothing here marks a folder as upgraded.
+func TestAStartIsRefusedWhereTheOldEntriesShowALeftOutKey(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		runUpgrade(t, 0, func(h *history) {
+			log := h.oldLog()
+			_, whole := h.generatedKey()
+			short := log.before(whole.PublicKey())
+			short.takeOver(1, committees[0])
+			short.admitSecondCommittee()
+			h.setNodes(everybody, true, 0, 1)
+			h.start(everybody...)
+			time.Sleep(2 * epoch)
+			if h.migrateAnyhow(false); h.openedIn == 0 {
+				h.Fatal("the pool has not migrated")
+			}
+			time.Sleep(2 * epoch)
+			h.must(operator.CheckDowntime(h.Path("alice"))) // its log was overwritten, where an operator would have kept the rest
+			dropped := h.Path("alice", operator.PoolsDir, fmt.Sprintf("%x.dropped", log.state.Pool[:]))
+			h.must(os.WriteFile(dropped, nil, 0o600))
+			for i := range log.entries {
+				h.appendFrame(dropped, poollog.DecidedFormat.Encode(&log.entries[i]))
+			}
+			if err := operator.CheckDowntime(h.Path("alice")); err == nil || !strings.Contains(err.Error(), "has left out") {
+				h.Errorf("the upgrade gives %v", err)
 			}
 		})
 	})

@@ -44,6 +44,24 @@ func StoredState(definitionPath string, self manifest.Key, genesis uint32) (*poo
 	return log.Final, err
 }
 
+// StoredLeftOut counts the generated keys that a migrated pool lacks, although the old entries beside its definition
+// have made them. It does not say which of them are ours.
+func StoredLeftOut(definitionPath string, self manifest.Key, final *poolstate.State) int {
+	a := newArchive(filepath.Dir(definitionPath), final.Pool, self, nil)
+	lacking := map[manifest.Digest]bool{}
+	for _, entry := range append(readEntries(a.oldLog), a.readDropped()...) {
+		for _, o := range entry.Sharings {
+			if o.Generation == 0 && o.ValidatorID != manifest.ImportID(o.PublicKey) && final.Validator(o.ValidatorID) == nil {
+				lacking[o.ValidatorID] = true
+			}
+		}
+	}
+	if final.Damaged() { // it may only seem to lack them
+		return 0
+	}
+	return len(lacking)
+}
+
 func storedLog(definitionPath string, self manifest.Key, genesis uint32) (Stored, error) {
 	definition, err := manifest.LoadPoolDefinition(definitionPath)
 	if err != nil {

@@ -32,7 +32,8 @@ func MarkUpgraded(dir string) error {
 	return disk.Save(filepath.Join(dir, UpgradedFile), []byte(text))
 }
 
-// CheckDowntime fails if only earlier releases have run in a folder, and one of its pools is not known to have migrated.
+// CheckDowntime fails if only earlier releases have run in a folder, and one of its pools is not known to have migrated,
+// or has left a key out.
 // It needs no password, and changes nothing.
 func CheckDowntime(dir string) error {
 	if !isOfEarlierRelease(dir) {
@@ -55,6 +56,11 @@ func CheckDowntime(dir string) error {
 		final, err := logkeeper.StoredState(pool.path, record.Identity, record.ChainSpec().GenesisTime)
 		if err != nil || !final.Opened && (isServed || seats(final, record.Identity)) {
 			names = append(names, fmt.Sprintf("%q", pool.Name))
+		} else if final.Opened {
+			if count := logkeeper.StoredLeftOut(pool.path, record.Identity, final); count > 0 {
+				return fmt.Errorf("the migration of %q has left out %d keys, and this release would never sign for those that are ours. "+
+					"Have their owners withdraw them first, or give --accept-downtime", pool.Name, count)
+			}
 		}
 	}
 	if len(names) == 0 {
@@ -65,7 +71,7 @@ func CheckDowntime(dir string) error {
 		"To upgrade all the same, or if this disk is from before the migration, give --accept-downtime", strings.Join(names, ", "))
 }
 
-// checkNoShareStops adds to CheckDowntime what only an open vault shows: keys that a migration has left out.
+// checkNoShareStops adds to CheckDowntime what only an open vault shows: left-out keys whose entries the folder has lost.
 func (o *operator) checkNoShareStops() error {
 	if o.shareDB == nil || !isOfEarlierRelease(o.dir) {
 		return nil
