@@ -1,0 +1,2 @@
+{name: b, validators: 24, operators: 4, committee_sizes: {4: 1}, slots: 32, slot_ms: 2000, slots_per_epoch: 4, deadline_ms: 1800, proposal_share: 0.5,
+ events: [{at: 0, who: {ids: [4]}, do: lie, how: false_history}, {at: 6, do: no_finality, for: 16}, {at: 10.5, for: 0.3, who: {ids: [1]}, do: kill, disk: stale, stale_slots: 7}, {at: 10.6, for: 6, who: {ids: [1]}, do: clock, offset_ms: -12000}, {at: 13.3, do: reshuffle}]}
