@@ -3,6 +3,7 @@ package watch
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/pool/report"
 )
 
@@ -35,5 +36,28 @@ func TestAMemberOnAnEarlierReleaseIsToldFromASilentOne(t *testing.T) {
 	got := Judge(facts).Validators[0].Members
 	if got[0].Trouble != "silent" || got[1].Trouble != "too_old" || got[2].Trouble != "awaits_migration" {
 		t.Errorf("%+v", got)
+	}
+}
+
+// Members that have yet to pass an import excuse it only until its duties begin.
+func TestAnImportThatIsNotCheckedIsAnAlarmOnceItIsActive(t *testing.T) {
+	for blocked := range 5 {
+		for _, account := range []*Account{nil, {Status: "active_ongoing"}} {
+			facts := oneCommittee(4)
+			facts.Registry = &Registry{Accounts: map[tbls.PublicKey]*Account{{}: account}}
+			for i := range 4 {
+				facts.Roster.Validators[0].Seats[i].State = report.SeatDoppelgangerChecking
+				if i < blocked {
+					facts.Roster.Validators[0].Seats[i].State = report.SeatDoppelgangerBlocked
+				}
+			}
+			want := VerdictLook
+			if account != nil || blocked == 4 {
+				want = VerdictBad
+			}
+			if got := Judge(facts); got.Verdict != want || got.has(checkBlocked) != (blocked > 0) {
+				t.Errorf("%d members cannot check, with the account %v: %s, want %s: %+v", blocked, account, got.Verdict, want, got.Findings)
+			}
+		}
 	}
 }
