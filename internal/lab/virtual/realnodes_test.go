@@ -159,7 +159,7 @@ func TestRealTekuRefusesARepeatedEnvelope(t *testing.T) {
 	for _, teku := range []bool{false, true} {
 		t.Run(fmt.Sprint("teku=", teku), func(t *testing.T) {
 			var mu sync.Mutex
-			seen, posts, blocks := map[string]bool{}, 0, 0
+			seen, posts, gets, refusals, blocks := map[string]bool{}, 0, 0, 0, 0
 			options := virtual.Options{Scenario: ownBlocks}
 			options.Before = func(n *virtual.Network) {
 				for _, o := range n.Operators() {
@@ -171,6 +171,11 @@ func TestRealTekuRefusesARepeatedEnvelope(t *testing.T) {
 					}))
 					o.Nodes[0].Use(virtual.On("/beacon/execution_payload_envelopes", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 						if r.Method == http.MethodGet { // whether the node has imported it
+							if strings.Contains(r.URL.Path, "/0x") { // the proof of the pool's log asks by slot
+								mu.Lock()
+								gets++
+								mu.Unlock()
+							}
 							next.ServeHTTP(w, r)
 							return
 						}
@@ -180,6 +185,9 @@ func TestRealTekuRefusesARepeatedEnvelope(t *testing.T) {
 						posts++
 						mu.Unlock()
 						if known && teku {
+							mu.Lock()
+							refusals++
+							mu.Unlock()
 							http.Error(w, `{"code":400,"message":"Failed broadcast validation: Already received execution payload envelope"}`, http.StatusBadRequest)
 							return
 						}
@@ -202,6 +210,9 @@ func TestRealTekuRefusesARepeatedEnvelope(t *testing.T) {
 			t.Logf("RESULT %d envelopes, %d landed, %d posts of them, %d posts of blocks", len(seen), report.Gloas.Envelopes.LandedEligible, posts, blocks)
 			if posts > 4*len(seen) {
 				t.Fail()
+			}
+			if gets > refusals || (refusals > 0) != teku {
+				t.Errorf("the nodes were asked for an envelope %d times after %d refusals, want at most once for each", gets, refusals)
 			}
 		})
 	}
