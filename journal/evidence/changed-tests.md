@@ -6,6 +6,7 @@
 [A second check](#a-second-check-at-dd0dfc4) found no more weakened tests, and left five findings open.
 [A later check](#from-76e97cd-to-8eda79f) restored three tests, and found one new excuse in the simulation's judge that narrows a promise.
 The changes to the tests of signing after v0.3.1 have [their own file](changed-tests-signing.md).
+So have those of [the pool, the engine and the runner](changed-tests-pool.md).
 
 Between `cfc4093` and the pool's log, 64 test names vanished, and many more tests were ported or changed.
 Somebody who had written none of that read the difference in the tests, the scenarios, the mutants, the models' searches, the `Makefile`, `.ci/run` and the judges.
