@@ -23,7 +23,9 @@ An operator's greeting says that its checks are firm. `pool import` refuses a fi
 
 **What that left.** 2f + 1 members that run v0.3.0 or lie make a signature with no code of this release. They could still get a key from v0.3.0's command, or by a second import.
 
-**The gates.** The greeting's version, now 6, replaces its optional field. `pool import` refuses a second import too if more than f members are outdated, and names `pool stop` for a key that must not sign: a stop ends the signing as soon as a fuller history would. An upgraded member takes no deal from an earlier pool program, and an import needs the receipt of every member. So a key reaches over f old members only if the pool's program and all of its members are old, and then nothing of this release takes part. A member that goes back to v0.3.0 counts as faulty.
+**The gates.** The greeting's version, now 6, replaces its optional field. `pool import` refuses a second import too if more than f members are outdated, and names `pool stop` for a key that must not sign: a stop ends the signing as soon as a fuller history would. An upgraded member takes no deal from an earlier pool program, and an import needs the receipt of every member. So a key reaches over f old members only if the pool's program and all of its members are old as it is dealt. A member on v0.3.0 counts as faulty.
+
+**What is left.** A member can upgrade after that deal, so the deleted test's case can still arise. An outside tester ran it on real processes (retirement/import-that-v030-has-passed): one upgraded member saw the keys live, three on v0.3.0 passed them in a pause, and 2 of 2 signed, also after all had upgraded. The pool's status said that all was well. With those three on v0.3.1, none signed. So the bug is gone only because v0.3.0 is no longer supported beside this release.
 
 **Cost.** Two optional fields in a verdict, and one each in the vault and the greeting. A first import waits until all but f members have upgraded. The automatic choice of members does not avoid those on v0.3.0. A dead member can stop a key that v0.3.0 has passed: [C1882](C1882.md).
 

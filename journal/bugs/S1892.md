@@ -1,6 +1,6 @@
 # S1892: a migration that leaves out a stop brings the key back beside its next pool
 
-**Status.** Fixed in this release's migration. v0.3.0 and v0.3.1 have it. What is left rests on the guardian's word: see the end. Case: left-out-stop-signs-twice.
+**Status.** Fixed in this release's migration. v0.3.0 and v0.3.1 have it. What is left rests on the guardian's word: see the end. Case: left-out-stop-signs-twice. Its first form had three holes: [S2180](S2180.md), [S2181](S2181.md) and [W2182](W2182.md).
 
 **Found by** an outside tester.
 

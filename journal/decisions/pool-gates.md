@@ -32,7 +32,7 @@ An operator of this release signs nothing for a pool that has not migrated, and 
 
 | Question | Answer | Why not otherwise |
 |---|---|---|
-| By what does it judge? | The stored final logs of the pools that it serves, and of stopped pools that seat it | The vault would be exact, but `version` has no password. If a start judged more strictly than `version`, a healthy worker would end for one that refuses |
+| By what does it judge? | The stored final logs of the pools that it serves, and of stopped pools that seat it; and the old entries that a migration has [left out](../bugs/M2183.md) | The vault would be exact, but `version` has no password. If a start judged more strictly than `version`, a healthy worker would end for one that refuses |
 | When? | Only in a folder with a slashing store, and no file `upgraded`, which each start writes | At every start, a lost log or a new pool would stop all of an operator's duties after a reboot |
 | Where is the acceptance? | `--accept-downtime` writes that file | v0.3.1's worker refuses an unknown setting, and passes no flag of `restart` on |
 | Start, and only warn? | No | The folder would be converted, and the pool down, before anybody read the warning |
