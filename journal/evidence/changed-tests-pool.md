@@ -66,3 +66,8 @@ The lab now deals its keys with a firm pass (ece7604d). That changes the workloa
 - It runs nothing twice after a failure, takes no cached result, and fails a process that leaves out a test.
 - The flags of the long targets are the same. No scenario file has changed.
 - The guard against a hung process is an hour, where some had 30 minutes. A slow test has a process of its own, mostly with fewer threads, so races have less room there.
+
+## The outside testers' fixes, up to 3ecc24e2
+
+They add tests and marks, and change no test's demand. `TestOneNodeUnderTwoURLsCountsOnce` has moved to `eth/beacon`, and the mutant
+`proof-of-the-bids-own-payload` follows its line: both are as strict.
