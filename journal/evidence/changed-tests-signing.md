@@ -70,4 +70,15 @@ The rewritten mutants plant the same bugs, or a blunter form. `TestMigrations` h
 ## The promises
 
 `docs/safety.md` promises fewer duties in four places, and says so in each: after a worker's absence, after a vouch, after a restore to before an import's check, and before a migration. Its new assumptions were known issues before.
-When it was read, it still had the exception for denied sightings that S961's fix removed. And only the journal said that a member on v0.3.0 counts as faulty for an import.
+When it was read, it still had the exception for denied sightings that S961's fix removed. And only the journal said that a member on v0.3.0 counts as faulty for an import. Both were mended in 89daeb54.
+
+## Later changes, up to 3ecc24e2
+
+These were only read. The fix of [S2201](../bugs/S2201.md) changes no existing test, and nothing more has changed in `lab/audit` or `scenarios/`.
+
+| Change | Verdict |
+|---|---|
+| `TestAWriteThatWasHeldUpLeavesNoStampOverACopys`, with its mutant | New |
+| `TestAPlanThatWasHeldUpIsNotWrittenBesideACopys` | New, and marked: S2201 can still slash beside a TPM |
+| A use of the TPM that takes over two seconds costs the next start its proof | A weaker promise, which `docs/safety.md` states |
+| A hung worker counts as running for up to a slot and two seconds | The page now says what "due to wake" had meant. The rule is the same |
