@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/tier"
@@ -119,6 +120,28 @@ func TestAMigrationWaitsOutTheLastVotesAndDoubtsLaterOnes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMigrationRemembersAVoteThatAnEarlierRunHasSeen(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	known.Bug(t, "S1892", "the second run has forgotten the vote")
+	revive(t, "943b0e31", func(r *revival) {
+		r.startAll(released.Operators)
+		key := r.Seen.Validators[0].PublicKey
+		isDoubted := func() bool {
+			_, is := errors.AsType[*migration.DoubtError](r.tryMigration(migration.Choices{NamesAllStops: true}))
+			return is
+		}
+		r.must(r.lab.SetElsewhere(r.ctx, key, true))
+		if time.Sleep(2 * epoch); !isDoubted() {
+			r.Fatal("the first run does not doubt a key that votes")
+		}
+		r.must(r.lab.SetElsewhere(r.ctx, key, false))
+		if time.Sleep(2 * epoch); !isDoubted() {
+			r.Error("the second run has forgotten the vote")
+		}
+	})
 }
 
 func TestNoPoolMigratesByANodeThatTellsNoLiveness(t *testing.T) {
