@@ -157,7 +157,7 @@ func TestScenarios(t *testing.T) {
 func playScenario(path string, more func(*run, record.Report), flags ...string) func(*testing.T) {
 	return func(t *testing.T) {
 		t.Parallel()
-		if must(scenario.Load(path)).RealPackets() {
+		if must(scenario.Load(path)).InNamespaces() {
 			needNamespaces(t)
 		}
 		r := start(t, path, flags...)

@@ -104,7 +104,7 @@ func runCommand() *cobra.Command {
 			return err
 		}
 		job.Serve = *serve
-		if job.Serve && (!job.DKG || job.Plan.RealPackets()) {
+		if job.Serve && (!job.DKG || job.Plan.InNamespaces()) {
 			return errors.New("--serve needs --keys dkg, and a scenario with no real packets")
 		}
 		programs, err := findPrograms()

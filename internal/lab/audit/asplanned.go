@@ -150,7 +150,7 @@ func (p *pairing) pair(i int, tried map[int]bool) bool {
 func explains(planned, recorded scenario.Fault) bool {
 	beganLate := recorded.FromMS - planned.FromMS
 	endedLate := recorded.ToMS - planned.ToMS
-	return slices.Equal(planned.Side, recorded.Side) &&
+	return slices.Equal(planned.Side, recorded.Side) && slices.Equal(planned.Peers, recorded.Peers) &&
 		beganLate >= -graceMS && (beganLate <= graceMS || planned.Graceful) &&
 		endedLate >= -graceMS && (endedLate <= graceMS || planned.Do == scenario.Kill)
 }

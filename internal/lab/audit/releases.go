@@ -66,7 +66,7 @@ func (r *run) cameLate(p *signed) string {
 	for _, got := range p.receipts {
 		moment := got.atMS
 		verb := "reached"
-		if got.sentMS != 0 && r.scenario.RealPackets() {
+		if got.sentMS != 0 && r.scenario.InNamespaces() {
 			moment = got.sentMS
 			verb = "left for"
 		}

@@ -19,6 +19,7 @@ type Timeline struct {
 	chain         *duty.Chain
 	slots         map[duty.Slot]record.Slot  // the measured ones
 	faults        map[uint32]scenario.Faults // by operator, without the healthy clocks
+	cuts          map[uint32]scenario.Faults // those of them that break routes
 	healthyClocks scenario.Faults
 	absences      map[uint32][]absence // by operator, in the order in which they began
 	byzantine     map[uint32]bool      // at any time
@@ -50,6 +51,7 @@ func NewTimeline(
 	t := &Timeline{
 		cluster: cluster, chain: cluster.Chain(), byzantine: faults.Byzantine(cluster.SlotMS), attested: map[duty.ValidatorIndex]duty.Epoch{},
 		slots: map[duty.Slot]record.Slot{}, faults: map[uint32]scenario.Faults{}, absences: map[uint32][]absence{},
+		cuts: map[uint32]scenario.Faults{},
 	}
 	for _, s := range slots {
 		if s.Slot >= cluster.FirstSlot && s.Slot < t.endSlot() {
@@ -67,6 +69,9 @@ func NewTimeline(
 			return nil, fmt.Errorf("%s: operator %d's %q is no known event, or ends before it starts", record.Faults, f.Operator, f.Do)
 		}
 		t.faults[f.Operator] = append(t.faults[f.Operator], f)
+		if f.Do.CutsRoute() {
+			t.cuts[f.Operator] = append(t.cuts[f.Operator], f)
+		}
 	}
 	for _, f := range faults.Doing(scenario.Kill, scenario.Pause, scenario.Clock) {
 		t.absences[f.Operator] = append(t.absences[f.Operator], t.newAbsence(f))
@@ -115,7 +120,7 @@ func (t *Timeline) around(operator uint32, s duty.Slot) scenario.Faults {
 }
 
 func unhealthy(f scenario.Fault) bool {
-	return f.Do.CountsAs() != scenario.Healthy && f.Do != scenario.ExecutionDown
+	return f.Do.CountsAs() != scenario.Healthy && f.Do != scenario.ExecutionDown && !f.Do.CutsRoute()
 }
 
 // lacksExecution reports whether a member is faulty for a slot through execution_down. It needs its execution node only
@@ -173,6 +178,13 @@ func (t *Timeline) advance(c *committee, slot duty.Slot) []condition {
 	for ; c.next <= slot; c.next++ {
 		for k, id := range c.members {
 			c.now[k] = t.follow(id, c.members, &c.pasts[k], c.next)
+		}
+		blamed := t.blameForRoutes(c.members, c.now, c.next)
+		for k := range c.members {
+			if blamed>>k&1 == 1 {
+				c.now[k] = faulty
+				c.pasts[k].prepared = c.pasts[k].prepared && c.next >= t.firstOfEpoch(c.next)+2
+			}
 		}
 		// A recovering member is not healthy, so the healthy members are all others.
 		enough := len(c.members)-troubled(c.now) >= threshold(c.members)

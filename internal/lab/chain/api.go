@@ -105,7 +105,7 @@ func (s *server) node(serve func(*call) error) handler {
 		if err != nil {
 			return badRequest(err)
 		}
-		view, err := s.whenUp(r.Context(), uint32(operator), s.now())
+		view, err := s.whenUp(r.Context(), uint32(operator), s.takenUp(uint32(operator)))
 		if err != nil {
 			return err
 		}
@@ -118,6 +118,12 @@ func (s *server) node(serve func(*call) error) handler {
 		}
 		return serve(c)
 	}
+}
+
+// takenUp returns when a node takes up a request that comes now, unless it is down then.
+func (s *server) takenUp(operator uint32) time.Duration {
+	view := s.world.View(operator, s.now())
+	return view.at + view.Slowness()
 }
 
 // whenUp waits for a moment, and then for as long as the operator's node is down. It returns what the node then shows.

@@ -33,6 +33,9 @@ func (s *server) execute(w http.ResponseWriter, r *http.Request) error {
 		return badRequest(err)
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
+	if s.hasStarted() && !s.sleepUntil(r.Context(), s.takenUp(uint32(operator))) {
+		return r.Context().Err()
+	}
 	for s.hasStarted() {
 		view := s.world.View(uint32(operator), s.now())
 		if !view.Down() && !view.under(scenario.ExecutionDown) {

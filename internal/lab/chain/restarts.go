@@ -18,7 +18,7 @@ type hearing struct {
 
 // isRestarting reports whether the node is down, and closes its connections meanwhile.
 func (v View) isRestarting() bool {
-	return v.Down() && v.dialect().forgetsPreferences && v.world.underGloas(v.slot)
+	return v.under(scenario.BeaconDown) && v.dialect().forgetsPreferences && v.world.underGloas(v.slot)
 }
 
 // restartedAt returns 0 if the node has not restarted.

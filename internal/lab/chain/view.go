@@ -48,7 +48,17 @@ func (w *World) View(operator uint32, at time.Duration) View {
 }
 
 // Down reports whether the node hangs: it then answers nothing and sends no event.
-func (v View) Down() bool { return v.under(scenario.BeaconDown) }
+func (v View) Down() bool { return v.under(scenario.BeaconDown) || v.under(scenario.FrozenNode) }
+
+// Slowness returns how long the node lets a request wait that comes now.
+func (v View) Slowness() (hold time.Duration) {
+	for _, f := range v.world.faults[v.operator] {
+		if f.holds(v.at) {
+			hold += f.hold
+		}
+	}
+	return hold
+}
 
 func (v View) optimistic() bool {
 	return v.under(scenario.Optimistic) || v.dialect().executesLate && v.HeadHasPayload() && v.at < v.executedAt()

@@ -50,6 +50,7 @@ type fault struct {
 	do   scenario.Action
 	with string        // of a bait
 	lag  time.Duration // of a late block
+	hold time.Duration // of a slow node
 }
 
 // shuffle names one draw of an epoch's duties.
@@ -104,8 +105,9 @@ func (w *World) add(f scenario.Fault) {
 		w.reshuffles = append(w.reshuffles, during.from)
 	case scenario.NoFinality:
 		w.noFinality = append(w.noFinality, during)
-	case scenario.BeaconDown, scenario.ExecutionDown, scenario.LateBlock, scenario.Syncing, scenario.Optimistic, scenario.Fork, scenario.Bait:
-		w.faults[f.Operator] = append(w.faults[f.Operator], fault{during, f.Do, f.With, milliseconds(f.LagMS)})
+	case scenario.BeaconDown, scenario.ExecutionDown, scenario.LateBlock, scenario.Syncing, scenario.Optimistic, scenario.Fork, scenario.Bait,
+		scenario.SlowNode, scenario.FrozenNode:
+		w.faults[f.Operator] = append(w.faults[f.Operator], fault{during, f.Do, f.With, milliseconds(f.LagMS), milliseconds(f.DelayMS)})
 	}
 	if f.Do == scenario.Bait && f.With == scenario.BaitSurround && !slices.Contains(w.surrounds, during) {
 		w.surrounds = append(w.surrounds, during)

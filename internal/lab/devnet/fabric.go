@@ -28,7 +28,7 @@ type fabric interface {
 // openFabric returns the fabric that a plan needs on one machine, and each operator's first address on it.
 // loopback has an address for each operator, and one more for each move.
 func openFabric(plan *scenario.Plan, chainAddress string, loopback []string) (fabric, []string, error) {
-	if !plan.RealPackets() {
+	if !plan.InNamespaces() {
 		return &plainFabric{spare: loopback[plan.Operators:]}, loopback[:plan.Operators], nil
 	}
 	network, err := packets.Open(plan)

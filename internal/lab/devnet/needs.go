@@ -53,7 +53,7 @@ func (l workload) needs(operators Range, noPartials bool) machine.Needs {
 		OpenFilesEach: spareFiles + 6*int64(operators.size()), // the launcher's, or the chain's
 		ReservedCores: mostCoresPinned(faults),
 	}
-	if l.plan.RealPackets() {
+	if l.plan.InNamespaces() {
 		needs.OpenFilesEach += filesOfNamespace * int64(operators.size())
 	}
 	epochs := int64(l.plan.Slots/l.plan.SlotsPerEpoch + 1)

@@ -50,7 +50,7 @@ func (s *setup) needsSeams(id uint32) bool {
 func (s *setup) timetable(id uint32) *faults.Timetable {
 	own := s.Plan.Faults.Of(id).Where(faults.InProcess)
 	t := &faults.Timetable{Operator: id, Faults: own, Network: s.Plan.Network, SlotMS: s.Plan.SlotMS}
-	if s.Plan.RealPackets() {
+	if inNamespaces(s.Plan, s.Virtual) {
 		t.Faults = slices.DeleteFunc(own, faults.OnNetwork)
 		t.Network = scenario.Default().Network
 	}

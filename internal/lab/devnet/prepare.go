@@ -37,6 +37,7 @@ type Job struct {
 	NoPartials bool
 	DKG        bool      // the operators make the keys; else a dealer does
 	Serve      bool      // Run also serves the pool's page; this takes a DKG
+	Virtual    bool      // a Stage runs it, whose network can cut a route
 	Out        io.Writer // for progress
 }
 
@@ -48,8 +49,8 @@ type Placement struct {
 
 // Prepare writes the folders for a run over several machines. Operator i listens on basePort + i.
 func Prepare(ctx context.Context, job Job, chainAddress string, hosts []Placement, basePort int) error {
-	if job.Plan.RealPackets() || len(job.Plan.Moves()) > 0 {
-		return errors.New("only `devnet run` can make loss_percent, uplink_mbit, nat and move: " +
+	if inNamespaces(job.Plan, job.Virtual) || len(job.Plan.Moves()) > 0 {
+		return errors.New("only `devnet run` can make loss_percent, uplink_mbit, nat, cut, flap and move: " +
 			"use that command, or remove them")
 	}
 	if _, _, err := net.SplitHostPort(chainAddress); err != nil {
@@ -99,13 +100,13 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	if plan.Joiners > 0 && !job.DKG {
 		return errors.New("a scenario with joiners needs a pool that makes its keys: give --keys dkg")
 	}
-	if plan.IzarCapEther > 0 && (!job.DKG || plan.RealPackets()) {
+	if plan.IzarCapEther > 0 && (!job.DKG || inNamespaces(plan, job.Virtual)) {
 		return errors.New("a scenario with izar_cap_eth runs the pool's own commands: it needs --keys dkg, and no real packets")
 	}
 	if err := wipe(job.Dir); err != nil {
 		return err
 	}
-	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, DKG: job.DKG, BeganMS: began.UnixMilli()}
+	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, DKG: job.DKG, Virtual: job.Virtual, BeganMS: began.UnixMilli()}
 	_, _ = rand.Read(s.ID[:]) // never fails
 	order := dealer.Order{Network: s.network(), Addresses: addresses, Builder: s.Plan.BuilderShare > 0}
 	order.Builders = builders.Listed(&plan.Scenario)

@@ -108,7 +108,7 @@ func launch(ctx context.Context, job Job, programs Programs, over fabric) error 
 			}
 			debug.FreeOSMemory()
 			first, err := monitor.Find(filepath.Join(record.OperatorDir(job.Dir, 1), operator.StatusFile))
-			if err == nil && !s.Plan.RealPackets() { // no browser can reach into a namespace
+			if err == nil && !s.Plan.InNamespaces() { // no browser can reach into a namespace
 				say(job.Out, "Operator 1's status page, while this runs: %s", first.URL())
 			}
 			return startChain()

@@ -12,7 +12,7 @@ import (
 // So each sender notes what it sends, and Gather matches those notes with what was received.
 
 // stampsPartials reports whether the record's partials have sent_ms.
-func (s *setup) stampsPartials() bool { return !s.NoPartials && s.Plan.RealPackets() }
+func (s *setup) stampsPartials() bool { return !s.NoPartials && s.Plan.InNamespaces() }
 
 // delivery is a partial on its way from one operator to another.
 type delivery struct {

@@ -26,12 +26,18 @@ type setup struct {
 	Plan       *scenario.Plan `json:"plan"`
 	Chain      string         `json:"chain"` // host:port
 	NoPartials bool           `json:"no_partials"`
-	DKG        bool           `json:"dkg"`      // the operators make the keys; else a dealer has
+	DKG        bool           `json:"dkg"` // the operators make the keys; else a dealer has
+	Virtual    bool           `json:"virtual,omitempty"`
 	BeganMS    int64          `json:"began_ms"` // when the preparation did
 }
 
 func (s *setup) network() duty.Network {
 	return duty.Network{GenesisValidatorsRoot: s.ID, GenesisForkVersion: ethspec.GenesisVersion}
+}
+
+// inNamespaces reports whether real packets carry a run's traffic.
+func inNamespaces(plan *scenario.Plan, virtual bool) bool {
+	return plan.RealPackets() || !virtual && plan.InNamespaces()
 }
 
 func loadSetup(dir string) (*setup, error) {

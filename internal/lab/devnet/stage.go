@@ -104,5 +104,10 @@ func (s *Stage) Complete(carriedOut scenario.Faults, stores []record.Store, run 
 	run.LiesTold = lies
 	g := &gathering{dir: s.job.Dir, setup: s.host.setup, faults: carriedOut, stores: stores, run: run}
 	g.chain = &chainResult{ZeroMS: s.host.zero.UnixMilli()}
+	if g.setup.stampsPartials() {
+		if err := stampPartials(g.dir); err != nil {
+			return err
+		}
+	}
 	return g.save("")
 }

@@ -114,6 +114,6 @@ func (l *links) Close() error {
 
 // CutOff reports whether the traffic with a peer, in this direction, goes nowhere now.
 func (t *Timetable) CutOff(peer uint32, direction string) bool {
-	cuts := func(f scenario.Fault) bool { return f.CutsOff(peer, direction) }
-	return slices.ContainsFunc(t.Active(scenario.Isolate, scenario.Partition), cuts)
+	cuts := func(f scenario.Fault) bool { return f.CutsOff(peer, direction) || f.LosesPackets(peer, direction) }
+	return slices.ContainsFunc(t.Active(scenario.Isolate, scenario.Partition, scenario.Cut, scenario.Flap), cuts)
 }

@@ -26,12 +26,13 @@ func InProcess(f scenario.Fault) bool {
 	case scenario.SlowDisk, scenario.FullDisk, scenario.Clock, scenario.Lie:
 		return true
 	}
-	return OnNetwork(f) || f.Disk == scenario.DiskPowerLoss
+	return OnNetwork(f) && !f.Do.CutsRoute() || f.Disk == scenario.DiskPowerLoss
 }
 
 // OnNetwork reports whether a fault drops or delays traffic. With real packets, such a fault needs no seam.
+// A cut route never has one: a seam sees frames, and not which way they go.
 func OnNetwork(f scenario.Fault) bool {
-	return f.Do == scenario.Isolate || f.Do == scenario.Partition || f.Do == scenario.Slow
+	return f.Do == scenario.Isolate || f.Do == scenario.Partition || f.Do == scenario.Slow || f.Do.CutsRoute()
 }
 
 // Start says when measured slot 0 begins. Until then no fault is in force.

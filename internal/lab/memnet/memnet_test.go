@@ -18,6 +18,7 @@ const address = "10.0.0.2:9000"
 
 // pair is two hosts, and a connection between them.
 type pair struct {
+	network        *memnet.Network
 	caller, callee *memnet.Host
 	near, far      net.Conn
 }
@@ -26,8 +27,9 @@ func withPair(t *testing.T, test func(*testing.T, pair)) {
 	synctest.Test(t, func(t *testing.T) {
 		var network memnet.Network
 		p := pair{
-			caller: network.Host(netip.MustParseAddr("10.0.0.1")),
-			callee: network.Host(netip.MustParseAddr("10.0.0.2")),
+			network: &network,
+			caller:  network.Host(netip.MustParseAddr("10.0.0.1")),
+			callee:  network.Host(netip.MustParseAddr("10.0.0.2")),
 		}
 		defer p.caller.Close()
 		defer p.callee.Close()

@@ -54,7 +54,7 @@ func (s *Scenario) check() error {
 		return err
 	}
 	for i, e := range s.Events {
-		if err := cmp.Or(e.checkDetails(), e.checkOnly(), s.checkTimes(e), s.checkWho(e)); err != nil {
+		if err := cmp.Or(e.checkDetails(), e.checkOnly(), s.checkTimes(e), s.checkWho(e), s.checkGrey(e)); err != nil {
 			return fmt.Errorf("event %d: %w", i+1, err)
 		}
 	}
@@ -169,12 +169,16 @@ func (s *Scenario) checkWho(e Event) error {
 	if w == nil || !exactlyOne(len(w.IDs) > 0, w.Count != nil, w.Share != nil, w.Busiest != nil, w.Region != nil, w.All, w.Tolerated) {
 		return errors.New("who must be one of {ids: [3, 9]}, {count: 30}, {share: 0.1}, {busiest: 3}, {region: 1}, all or tolerated")
 	}
+	return s.checkPick("who", w)
+}
+
+func (s *Scenario) checkPick(key string, w *Who) error {
 	for i, id := range w.IDs {
-		if err := within("an id in who", int(id), 1, s.Operators); err != nil {
+		if err := within("an id in "+key, int(id), 1, s.Operators); err != nil {
 			return err
 		}
 		if slices.Contains(w.IDs[:i], id) {
-			return fmt.Errorf("who has the id %d twice: remove one", id)
+			return fmt.Errorf("%s has the id %d twice: remove one", key, id)
 		}
 	}
 	return cmp.Or(

@@ -31,6 +31,14 @@ const (
 	// Its execution node hangs. That counts as faulty only from a `kill`, `pause` or faulty `clock` of any member of the
 	// committee.
 	ExecutionDown Action = "execution_down"
+
+	// Its direct routes to `peers` lose all packets. Routes through other operators still work. In each committee, as few
+	// members count as faulty as leave the rest connected. Real processes then need network namespaces.
+	Cut Action = "cut"
+	// As `cut`, for `down_ms`, and then not for `up_ms`, in turn.
+	Flap       Action = "flap"
+	SlowNode   Action = "slow_node"   // its node takes up each request `delay_ms` late
+	FrozenNode Action = "frozen_node" // its node answers nothing, and sends no event, for each slot's first `freeze_ms`
 )
 
 // FaultClass is what an action makes its operator count as.
@@ -70,6 +78,11 @@ var actions = map[Action]struct {
 	Optimistic: {countsAs: Faulty},
 
 	ExecutionDown: {countsAs: Faulty}, // but the audit counts it only from an absence in the same committee
+
+	Cut:        {countsAs: Faulty, keys: []string{"peers", "direction"}}, // but the audit counts these two by committee
+	Flap:       {countsAs: Faulty, keys: []string{"peers", "direction", "down_ms", "up_ms"}},
+	SlowNode:   {countsAs: Faulty, keys: []string{"delay_ms"}},
+	FrozenNode: {countsAs: Faulty, keys: []string{"freeze_ms"}},
 }
 
 // Known reports whether a is an action at all.
@@ -93,7 +106,7 @@ const (
 // OnlyWorker has a kill or a pause spare the operator's keeper.
 const OnlyWorker = "worker"
 
-// The traffic that an isolated operator loses.
+// The traffic that an operator loses under `isolate`, `cut` and `flap`.
 const (
 	DirectionBoth = "both" // the default
 	DirectionIn   = "in"   // it hears nothing
@@ -162,16 +175,20 @@ type Details struct {
 	LagMS     int64  `yaml:"lag_ms,omitempty" json:"lag_ms,omitempty"`       // how much later each block is imported
 	Cores     int    `yaml:"cores,omitempty" json:"cores,omitempty"`         // how many the operator gets
 	With      string `yaml:"with,omitempty" json:"with,omitempty"`           // the bait
+	DownMS    int64  `yaml:"down_ms,omitempty" json:"down_ms,omitempty"`     // how long a flapping route is cut
+	UpMS      int64  `yaml:"up_ms,omitempty" json:"up_ms,omitempty"`         // how long it then works
+	FreezeMS  int64  `yaml:"freeze_ms,omitempty" json:"freeze_ms,omitempty"` // for how much of each slot a node hangs
 }
 
 // Fault is one event as it touches one operator, from FromMS until just before ToMS.
-// A Plan counts these from the start of measured slot 0, a record in Unix time.
+// A flap and a frozen node give one for each outage. A Plan counts these from the start of measured slot 0, a record in Unix time.
 type Fault struct {
 	Operator uint32   `json:"operator"` // 0: the whole chain
 	Do       Action   `json:"do"`
 	FromMS   int64    `json:"from_ms"`
 	ToMS     int64    `json:"to_ms"`
-	Side     []uint32 `json:"side,omitempty"` // of a partition: those that it still reaches, itself too
+	Side     []uint32 `json:"side,omitempty"`  // of a partition: those that it still reaches, itself too
+	Peers    []uint32 `json:"peers,omitempty"` // of a cut or a flap: the other ends of the routes
 	Details
 
 	// Unplanned marks a fault that was made by other means than the scenario, such as a real power cut.

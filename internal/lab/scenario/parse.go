@@ -138,12 +138,12 @@ func (n *Network) read(node *yaml.Node) error {
 }
 
 func (e *Event) read(node *yaml.Node) error {
-	var who yaml.Node
+	var who, peers yaml.Node
 	all := fields{"at": &e.At, "for": &e.For, "every": &e.Every, "who": &who, "do": &e.Do}
 	details := fields{
 		"disk": &e.Disk, "stale_slots": &e.StaleSlots, "graceful": &e.Graceful, "direction": &e.Direction, "delay_ms": &e.DelayMS,
 		"offset_ms": &e.OffsetMS, "how": &e.How, "lag_ms": &e.LagMS, "cores": &e.Cores, "with": &e.With, "move": &e.Move,
-		"only": &e.Only,
+		"only": &e.Only, "peers": &peers, "down_ms": &e.DownMS, "up_ms": &e.UpMS, "freeze_ms": &e.FreezeMS,
 	}
 	maps.Copy(all, details)
 	given, err := all.read(node)
@@ -158,8 +158,16 @@ func (e *Event) read(node *yaml.Node) error {
 	if e.Do == Kill && e.Disk == "" {
 		e.Disk = DiskIntact
 	}
-	if e.Do == Isolate && e.Direction == "" {
+	if (e.Do == Isolate || e.Do.CutsRoute()) && e.Direction == "" {
 		e.Direction = DirectionBoth
+	}
+	if !peers.IsZero() {
+		e.Peers = new(Who)
+		if err := e.Peers.read(&peers); err != nil {
+			return fmt.Errorf("peers: %w", err)
+		}
+	} else if e.Do == Flap {
+		e.Peers = &Who{All: true}
 	}
 	if who.IsZero() {
 		return nil

@@ -133,7 +133,12 @@ func (p *Plan) schedule(e Event, operators picker) error {
 			fault.Side = who
 		}
 		for _, fault.Operator = range who {
-			p.Faults = append(p.Faults, fault)
+			fault.Peers = operators.peersOf(fault.Operator, e.Peers)
+			for spell := range p.spells(fault) {
+				if p.Faults = append(p.Faults, spell); len(p.Faults) > maxFaults {
+					break
+				}
+			}
 		}
 		if max(repeat, len(p.Faults)) > maxFaults {
 			return fmt.Errorf("the run would have over %d faults: repeat it less often, or for fewer operators", maxFaults)
@@ -157,7 +162,11 @@ func (p picker) pick(w *Who) []uint32 {
 	if w == nil {
 		return []uint32{0}
 	}
-	ids := p.plan.OperatorIDs()
+	return p.pickAmong(p.plan.OperatorIDs(), w)
+}
+
+// pickAmong reorders ids.
+func (p picker) pickAmong(ids []uint32, w *Who) []uint32 {
 	switch {
 	case w.All:
 		return ids

@@ -78,11 +78,14 @@ type Network struct {
 
 // Event is something that happens to some operators, or to the chain. Its times are in slots.
 type Event struct {
-	At      float64  `yaml:"at"`                 // when it begins
-	For     *float64 `yaml:"for,omitempty"`      // how long it lasts; absent: to the end
-	Every   *float64 `yaml:"every,omitempty"`    // how often it repeats; absent: once
-	Who     *Who     `yaml:"who,omitempty,flow"` // absent for an event of the whole chain
-	Do      Action   `yaml:"do"`                 // the action
+	At    float64  `yaml:"at"`                 // when it begins
+	For   *float64 `yaml:"for,omitempty"`      // how long it lasts; absent: to the end
+	Every *float64 `yaml:"every,omitempty"`    // how often it repeats; absent: once
+	Who   *Who     `yaml:"who,omitempty,flow"` // absent for an event of the whole chain
+	Do    Action   `yaml:"do"`                 // the action
+	// The other ends of a `cut` or a `flap`: as `who`, but neither `busiest` nor `tolerated`. They are drawn anew for
+	// each operator, among the others. A `flap` takes all by default.
+	Peers   *Who `yaml:"peers,omitempty,flow"`
 	Details `yaml:",inline"`
 }
 

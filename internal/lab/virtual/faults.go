@@ -43,6 +43,21 @@ func (n *Network) carriedOut() (all scenario.Faults) {
 	return all
 }
 
+// planCuts tells the network of each route that the scenario cuts.
+func (n *Network) planCuts() {
+	for _, f := range n.Plan.Faults {
+		for _, peer := range f.Peers {
+			near, far := machineOf(f.Operator, 0), machineOf(peer, 0)
+			if f.LosesPackets(peer, scenario.DirectionOut) {
+				n.wires.Cut(near, far, momentOf(f.FromMS), momentOf(f.ToMS))
+			}
+			if f.LosesPackets(peer, scenario.DirectionIn) {
+				n.wires.Cut(far, near, momentOf(f.FromMS), momentOf(f.ToMS))
+			}
+		}
+	}
+}
+
 // timetable carries out the scenario's kills, pauses and twins for one operator.
 // The scenario's other faults keep their own time, in the chain or in the operator's seams.
 type timetable struct {
