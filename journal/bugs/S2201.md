@@ -1,6 +1,6 @@
 # S2201: a worker that hangs as it uses its TPM hides a copy, or plans beside it
 
-**Status.** Narrowed. The rest is open, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Fixed.
 
 **Found by** a [test of the fix](../evidence/signing-rules-test.md) for [S2200](S2200.md).
 
@@ -9,16 +9,26 @@ Their writes arrived, the TPM proved their starts, and 24 of 64 validators were 
 
 **Cause.** A TPM cannot compare before it writes, so the late write replaced the copy's stamp. The code that does so is as in v0.3.1.
 
-**What is fixed.** A stamp whose write ends over two seconds after the read began counts as a twin: the cell is blanked, and the next start is not proven. A stop waits for that blank.
-`twinKeepsTPM` in `model/keeper` is the control. The model has a read and its write as one step, so it could not find this.
+**The first fix, which left two holes.** A stamp whose write ended over two seconds after the read began counted as a twin, and the cell was blanked.
 
-**Cost.** A TPM that once takes over two seconds costs the next start its proof, the keeper's too.
+- The worker hung with a plan for epoch E in its memory, before the TPM had its stamp. The older stamp proved a copy's start in E, so the copy planned E. The worker woke and saw the twin, but still wrote its plan, and a plan on the disk counts.
+- The worker was killed just after it woke, between the late write and the blank.
 
-**What is left.**
+It also cost a slow TPM its proof.
 
-- The worker hangs with a plan for epoch E in its memory, before the TPM has its stamp. The TPM's older stamp proves a copy's start in E, so the copy plans E. The worker wakes and sees the twin, but still writes its plan, and a plan on the disk counts. A double vote also takes nodes that name both plans, and f liars. Only the second plan was run, in a test of the package.
-- The worker is killed just after it wakes, between the late write and the blank. This was only read.
+**Fix.** No rule goes by time now.
 
-**Fixes to try.** For the first, have each start drop the plans that are staged and not yet stamped, also those of a commit that is under way. For both, a write that the TPM itself makes conditional, such as a counter beside the cell that each process raises as it starts and each stamp names.
+1. A TPM can write a part of a cell. So each change is two writes, with a read after each: a random claim in the cell's seven spare bytes, and then a stamp or blank that holds only under that claim. A late claim voids the stamp that is there, and the read shows the copy. A late stamp is void under the copy's claim. This is Lamport's splitter.
+2. A worker that finds another's write where a stamp was never writes a plan again. It ends, and its keeper starts the next, which is not proven.
 
-**Tests.** `TestAWriteThatWasHeldUpLeavesNoStampOverACopys`, and the mutant `late-stamp-hides-a-copy`. Expected to fail: `TestAPlanThatWasHeldUpIsNotWrittenBesideACopys`.
+A stamp of v0.3.1 has a claim of zero, and still proves a start. v0.3.1 takes ours for the stamp of another disk, so a return to it is not proven.
+
+| Option | Result |
+|---|---|
+| One claim for each process, to spare the flash | The search of `model/keeper/cell_test.go` plans an epoch twice: a late write puts back the very bytes that a third process had read. It is now a control |
+| Drop the staged plans, and go on | Not built. The store's memory only merges, and the engine has seen those plans. A new worker costs a second, in a case that needs a copy on the same machine |
+| **A claim for each change** | Nothing in 2,059,100 states of three processes. Five controls each plan an epoch twice |
+
+**Cost.** Twice the writes: two for each worker while the chain finalises, and otherwise two to six an epoch. A power cut between the two costs the next start its proof.
+
+**Tests.** `TestAWriteThatWasHeldUpLeavesNoStampOverACopys`, `TestAPlanThatWasHeldUpIsNotWrittenBesideACopys`, and the mutants `late-stamp-hides-a-copy` and `overtaken-worker-plans`.

@@ -70,7 +70,7 @@ func (c *Cell) Define() error {
 	if err != nil {
 		return err
 	}
-	return c.Write(Contents{})
+	return c.write(append(c.mark(), make([]byte, len(Contents{}))...), 0)
 }
 
 // Remove gives the cell's room back to the TPM.
@@ -101,11 +101,14 @@ func (c *Cell) Read() (Contents, error) {
 	return Contents(data), nil
 }
 
-// Write returns nil once the contents are durable. After an error, the cell may hold either the old or the new.
-func (c *Cell) Write(contents Contents) error {
+// Put changes the contents from an offset on, and leaves the rest as it is. It returns nil once that is durable.
+// After an error, the cell may hold either the old or the new.
+func (c *Cell) Put(offset int, part []byte) error { return c.write(part, markSize+offset) }
+
+func (c *Cell) write(part []byte, offset int) error {
 	_, err := c.useCell(func(device transport.TPM, cell tpm2.NamedHandle, auth tpm2.AuthHandle) ([]byte, error) {
-		data := tpm2.TPM2BMaxNVBuffer{Buffer: append(c.mark(), contents[:]...)}
-		_, err := tpm2.NVWrite{AuthHandle: auth, NVIndex: cell, Data: data}.Execute(device)
+		data := tpm2.TPM2BMaxNVBuffer{Buffer: part}
+		_, err := tpm2.NVWrite{AuthHandle: auth, NVIndex: cell, Data: data, Offset: uint16(offset)}.Execute(device)
 		return nil, err
 	})
 	return err

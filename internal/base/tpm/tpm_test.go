@@ -24,7 +24,7 @@ func TestACellOpensOnlyInItsTPMAndWithItsSecret(t *testing.T) {
 		t.Fatalf("a new cell holds %x, %v", got, err)
 	}
 	want := tpm.Contents{0: 1, 47: 2}
-	if err := cell.Write(want); err != nil {
+	if err := errors.Join(cell.Put(47, want[47:]), cell.Put(0, want[:47])); err != nil {
 		t.Fatal(err)
 	}
 	for name, other := range map[string]*tpm.Cell{
@@ -32,7 +32,7 @@ func TestACellOpensOnlyInItsTPMAndWithItsSecret(t *testing.T) {
 		"another TPM":    tpm.NewCell(softtpm.Start(t), index, secret),
 	} {
 		for range 5 { // more often than the TPM would bear before its lock-out
-			if _, err := other.Read(); !errors.Is(err, tpm.ErrNoCell) || !errors.Is(other.Write(tpm.Contents{}), tpm.ErrNoCell) {
+			if _, err := other.Read(); !errors.Is(err, tpm.ErrNoCell) || !errors.Is(other.Put(0, []byte{0}), tpm.ErrNoCell) {
 				t.Fatalf("%s: %v", name, err)
 			}
 		}
@@ -43,7 +43,7 @@ func TestACellOpensOnlyInItsTPMAndWithItsSecret(t *testing.T) {
 	if got, err := tpm.NewCell(socket, index, secret).Read(); err != nil || got != want {
 		t.Errorf("the cell holds %x, %v", got, err)
 	}
-	if err := cell.Remove(); err != nil || !errors.Is(cell.Write(want), tpm.ErrNoCell) {
+	if err := cell.Remove(); err != nil || !errors.Is(cell.Put(0, want[:]), tpm.ErrNoCell) {
 		t.Errorf("the cell was not removed: %v", err)
 	}
 }

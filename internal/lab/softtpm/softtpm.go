@@ -73,7 +73,7 @@ func Start(t Test) (socket string) {
 // File is a cell that a file outside the operator's folder stands in for.
 type File string
 
-// Read returns zeros before the first Write.
+// Read returns zeros before the first Put.
 func (f File) Read() (contents tpm.Contents, _ error) {
 	data, err := os.ReadFile(string(f))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -83,11 +83,15 @@ func (f File) Read() (contents tpm.Contents, _ error) {
 	return contents, err
 }
 
-// Write changes the file in one step.
-func (f File) Write(contents tpm.Contents) error {
-	fresh := string(f) + ".new"
-	if err := errors.Join(os.MkdirAll(filepath.Dir(fresh), 0o700), os.WriteFile(fresh, contents[:], 0o600)); err != nil {
+// Put changes a part of the file in one step.
+func (f File) Put(offset int, part []byte) error {
+	if err := os.MkdirAll(filepath.Dir(string(f)), 0o700); err != nil {
 		return err
 	}
-	return os.Rename(fresh, string(f))
+	file, err := os.OpenFile(string(f), os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(part, int64(offset))
+	return errors.Join(err, file.Close())
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
@@ -60,6 +59,6 @@ type ownTPM struct {
 	process *process
 }
 
-func (t ownTPM) Write(contents tpm.Contents) error {
-	return t.process.unlessKilled(func() error { return t.TPM.Write(contents) })
+func (t ownTPM) Put(offset int, part []byte) error {
+	return t.process.unlessKilled(func() error { return t.TPM.Put(offset, part) })
 }

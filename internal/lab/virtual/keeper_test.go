@@ -202,7 +202,7 @@ func TestThePoolNamesALockOutAndItsCommandEndsIt(t *testing.T) {
 type otherTPM struct{}
 
 func (otherTPM) Read() (tpm.Contents, error) { return tpm.Contents{}, tpm.ErrNoCell }
-func (otherTPM) Write(tpm.Contents) error    { return tpm.ErrNoCell }
+func (otherTPM) Put(int, []byte) error       { return tpm.ErrNoCell }
 
 func moveAwayFromTheTPM(n *virtual.Network, o *virtual.Operator) {
 	o.Seams = func(s *operator.Seams) { s.TPM = func(*sharedb.Contents) keeper.TPM { return otherTPM{} } }

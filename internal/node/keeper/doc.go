@@ -16,8 +16,9 @@
 //   - A TPM may hold the stamp too. Before each plan is written, the TPM is up to date or blank. To spare its flash, it
 //     holds a stamp only while the source stands still, and after a stop. It takes a new doubt epoch only once a
 //     committee has agreed on a vote since the start. A twin takes the stamp from the TPM too. The TPM is read before each
-//     use, and contents that we did not write show a twin. Each worker has a blank of its own, so every plan of a twin shows.
-//     A stamp that is written over two seconds after that read may hide one, and so counts as a twin too.
+//     use, and contents that we did not write show a twin. Each change begins with a new claim, under which alone it holds, so
+//     every plan of a twin shows, and no late write hides one.
+//   - A worker that finds a twin's write where a stamp was writes no more plans, and ends. That stamp may have proven the twin.
 //   - The operator record names the TPM. Where that TPM is out of reach, the operator writes no plan.
 //
 // model/keeper searches these rules, and slashes a validator with any one of them weakened.

@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/core/slashing"
@@ -12,6 +13,7 @@ import (
 // The two worlds of the assumption that no TPM is rolled back. In one the machine was off, and in the other it has planned.
 func TestATPMThatIsRolledBackWithItsDiskLooksLikeOneThatWasOff(t *testing.T) {
 	stopped := func() *machine {
+		cryptotest.SetGlobalRandom(t, 1) // both worlds draw the same claims
 		m := booted(t, new(fakeTPM))
 		m.plans(0, 45, 3)
 		m.stops()

@@ -65,8 +65,7 @@ func ForgetEmptyStore(cell TPM, identity ed25519.PrivateKey) error {
 	if kept, found := decodeStamp(contents); err != nil || !found || kept.digest != slashing.NoPlans(digestKey(identity)) {
 		return err
 	}
-	clear(contents[:])
-	return cell.Write(contents)
+	return cell.Put(0, make([]byte, len(contents)))
 }
 
 // derive returns a secret of an operator's, for one purpose.
@@ -108,7 +107,9 @@ func (s *Stamps) Stamp(digest slashing.PlanDigest, standsStill bool) error {
 }
 
 // MayPlan implements slashing.Stamper. A TPM that misses a plan would prove a disk that lacks it.
-func (s *Stamps) MayPlan() bool { return s.chip == nil || s.chip.fault() == nil }
+func (s *Stamps) MayPlan() bool {
+	return s.chip == nil || s.chip.cell.fault() == nil && !s.chip.cell.isOvertaken()
+}
 
 // Revoke implements slashing.Stamper.
 func (s *Stamps) Revoke(through duty.Epoch) {
@@ -200,6 +201,15 @@ func (s *Stamps) NoteTwin() {
 	}
 }
 
+// Overtaken is closed once a twin has run whose start the TPM may have proven. That twin owns the epochs of the plans in our
+// memory, so we never write another, and the process must end.
+func (s *Stamps) Overtaken() <-chan struct{} {
+	if s.chip == nil {
+		return nil
+	}
+	return s.chip.cell.overtaken
+}
+
 // Status is where an operator's stamp is kept.
 type Status struct {
 	Keeper   bool   `json:"keeper"`
@@ -214,7 +224,7 @@ func (s *Stamps) Status() Status {
 	defer s.mu.Unlock()
 	status := Status{Keeper: s.link != nil, Stamped: s.known && !s.twinned && s.era != noEra, TPM: s.chip != nil}
 	if s.chip != nil {
-		if err := s.chip.fault(); err != nil {
+		if err := s.chip.cell.fault(); err != nil {
 			status.TPMFault = err.Error()
 		}
 	}

@@ -29,19 +29,21 @@ func matchSince(doubt duty.Epoch) recovery.Match { return recovery.Match{Matches
 type fakeTPM struct {
 	contents tpm.Contents
 	fault    error
-	writes   int
+	writes   int // of a stamp or a blank, each of which follows a claim
 	onWrite  func()
 }
 
 func (f *fakeTPM) Read() (tpm.Contents, error) { return f.contents, f.fault }
 
-func (f *fakeTPM) Write(contents tpm.Contents) error {
+func (f *fakeTPM) Put(offset int, part []byte) error {
 	if f.onWrite != nil {
 		f.onWrite()
 	}
 	if f.fault == nil {
-		f.contents = contents
-		f.writes++
+		copy(f.contents[offset:], part)
+		if offset == 0 {
+			f.writes++
+		}
 	}
 	return f.fault
 }

@@ -25,11 +25,24 @@ func (o *operator) Restart(ctx context.Context) error {
 	if err := o.checkRestart(ctx); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
+	o.beginRestart(RestartLine)
+	return nil
+}
+
+func (o *operator) beginRestart(why string) {
 	if !o.restarting.Swap(true) {
-		o.log.Info(RestartLine)
+		o.log.Info(why)
 		o.platform.Post(func() { o.driver.Stop(o.platform.stop) })
 	}
-	return nil
+}
+
+// restartIfOvertaken ends a worker that can write no more plans.
+func (o *operator) restartIfOvertaken(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-o.stamps.Overtaken():
+		o.beginRestart("a copy of this operator has used its TPM, so the worker starts anew")
+	}
 }
 
 // checkRestart returns why the next worker would not start, or would not sign.
