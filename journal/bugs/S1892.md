@@ -1,6 +1,6 @@
 # S1892: a migration that leaves out a stop brings the key back beside its next pool
 
-**Status.** Narrowed, and listed under the [known issues](../../docs/limits.md#known-issues). v0.3.0 and v0.3.1 have it. What is left rests on the guardian's word: see the end. Case: left-out-stop-signs-twice. Its first form had three holes: [S2180](S2180.md), [S2181](S2181.md) and [W2182](W2182.md).
+**Status.** Fixed. v0.3.0 and v0.3.1 have it. What is left rests on the guardian's word: see the end. Case: left-out-stop-signs-twice. Its first form had three holes: [S2180](S2180.md), [S2181](S2181.md) and [W2182](W2182.md).
 
 **Found by** an outside tester.
 
@@ -25,7 +25,7 @@
 
 **Cost.** One to three epochs more of downtime, as many again for a draft, a beacon node, and one flag.
 
-**Open.** A run forgets the votes that an earlier run has seen. The folder could keep that doubt; that is not built. Expected to fail: `TestAMigrationRemembersAVoteThatAnEarlierRunHasSeen`.
+**A second run.** At first a run forgot the votes that an earlier one had seen, so a client that paused was passed. Each vote is now noted in the pool's folder as it is seen, and stays a doubt until the guardian halts the key or removes the note. A folder that is restored to before the note has lost it, like the stop itself. The control is `forgetsVotes`, and the test `TestAMigrationRemembersAVoteThatAnEarlierRunHasSeen`.
 
 **What no program can fix.** Take two worlds. In one, the pool's folders lie idle from some epoch on. In the other they run on, stop the key, and are then all restored to that epoch, while the key's next client is down. v0.2.0 wrote no stop to the chain. So every disk, every answer and every block is the same in both, but for votes that the key cast meanwhile. Those would tell, if it has cast any and an archive node has them, but a key that was stopped and has yet to start has cast none. A rule that lets the first world sign lets the second sign too, so only a person who knows of the stop can tell them apart. If the guardian says `none` wrongly, and the next client is silent through the watch and later wakes, the key can be slashed.
 A migration by v0.3.1, with 2f + 1 members on v0.3.1, runs none of this release's code. The changelog sends a restored pool to this release.

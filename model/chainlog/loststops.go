@@ -6,6 +6,8 @@ const (
 	stopLasts = "stop_lasts"
 	// notBesideLive: nor for one that has voted in each epoch since its stop, even if the guardian has forgotten.
 	notBesideLive = "not_beside_live"
+	// notAfterAVote: nor for one that a run of the command has seen vote.
+	notAfterAVote = "not_after_a_vote"
 
 	idleKeySigns = "goal: a key that was never stopped signs again"
 )
@@ -18,6 +20,7 @@ type lostStops struct {
 	answersOldPool bool // upgraded members answer the earlier pool program, which has neither rule
 	takesOldDraft  bool // the command sends that program's draft
 	draftUnwatched bool // it sends its own draft with no second look at the chain
+	forgetsVotes   bool // it goes only by the votes of its own watch
 }
 
 const lastStopEpoch = 6
@@ -37,6 +40,7 @@ type lostStopState struct {
 	stopped, forgotten bool
 	hasPaused          bool  // the key has missed an epoch since then
 	quiet              uint8 // the last epochs in a row with no vote, up to two
+	seenVoting         bool
 	draft              stopDraft
 	signs              bool // the lane is open, and the key is not halted
 }
@@ -67,7 +71,10 @@ func (m lostStops) steps(s lostStopState, take func(lostStopState, label)) {
 	if s.upgraded && m.answersOldPool {
 		step(func(s *lostStopState) { s.signs = true }, "the earlier program migrates")
 	}
-	isQuiet := s.quiet == 2 || m.ignoresVotes
+	if s.upgraded && s.stopped && s.quiet == 0 {
+		step(func(s *lostStopState) { s.seenVoting = true }, "a run sees a vote")
+	}
+	isQuiet := s.quiet == 2 && (!s.seenVoting || m.forgetsVotes) || m.ignoresVotes
 	if s.upgraded && isQuiet && (!s.stopped || s.forgotten || m.assumesNoStop) {
 		step(func(s *lostStopState) { s.draft = ownDraft }, "the command drafts an opening that does not halt the key")
 	}
@@ -80,6 +87,7 @@ func (lostStops) broken(s lostStopState) []string {
 	return failing(map[string]bool{
 		stopLasts:     s.signs && s.stopped && !s.forgotten,
 		notBesideLive: s.signs && s.stopped && !s.hasPaused,
+		notAfterAVote: s.signs && s.seenVoting,
 		idleKeySigns:  s.signs && !s.stopped,
 	})
 }

@@ -9,5 +9,6 @@ func TestAMigrationWhoseLogLacksAStop(t *testing.T) {
 		{answersOldPool: true}: stopLasts,
 		{ignoresVotes: true}:   notBesideLive,
 		{draftUnwatched: true}: notBesideLive,
+		{forgetsVotes: true}:   notAfterAVote,
 	})
 }

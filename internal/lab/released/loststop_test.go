@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +17,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/released"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/lab/tier"
@@ -125,7 +126,6 @@ func TestAMigrationWaitsOutTheLastVotesAndDoubtsLaterOnes(t *testing.T) {
 func TestAMigrationRemembersAVoteThatAnEarlierRunHasSeen(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	known.Bug(t, "S1892", "the second run has forgotten the vote")
 	revive(t, "943b0e31", func(r *revival) {
 		r.startAll(released.Operators)
 		key := r.Seen.Validators[0].PublicKey
@@ -139,8 +139,10 @@ func TestAMigrationRemembersAVoteThatAnEarlierRunHasSeen(t *testing.T) {
 		}
 		r.must(r.lab.SetElsewhere(r.ctx, key, false))
 		if time.Sleep(2 * epoch); !isDoubted() {
-			r.Error("the second run has forgotten the vote")
+			r.Fatal("the second run has forgotten the vote")
 		}
+		r.must(os.Remove(filepath.Join(r.Path("pool"), key.String()+".voted")))
+		r.must(r.tryMigration(migration.Choices{NamesAllStops: true}))
 	})
 }
 

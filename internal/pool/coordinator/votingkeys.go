@@ -17,26 +17,41 @@ import (
 // longestWatch is after how many epochs a watch gives up. One takes three, if the beacon node can tell of each.
 const longestWatch = 6
 
-// votingKeys is a migration.Watch, and the doppelganger check of keys that have lain idle.
-// A vote of the present epoch or an earlier one may be from before its members upgraded, and only begins the count again.
+// votingKeys is a migration.Watch. A client may pause, so a vote that any run has seen in this folder counts.
 func (c *command) votingKeys(keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
-	now, err := c.now(c.ctx)
+	voting, err := c.folder.SeenVoting(keys)
 	if err != nil {
 		return nil, err
 	}
+	err = c.watchVotes(keys, func(key tbls.PublicKey) error {
+		if voting[key] {
+			return nil
+		}
+		voting[key] = true
+		return c.folder.NoteVoting(key)
+	})
+	return slices.SortedFunc(maps.Keys(voting), tbls.PublicKey.Compare), err
+}
+
+// watchVotes is the doppelganger check of keys that have lain idle.
+// A vote of the present epoch or an earlier one may be from before its members upgraded, and only begins the count again.
+func (c *command) watchVotes(keys []tbls.PublicKey, saw func(tbls.PublicKey) error) error {
+	now, err := c.now(c.ctx)
+	if err != nil {
+		return err
+	}
 	active, err := c.activeKeys(keys)
 	if err != nil || len(active) == 0 {
-		return nil, err
+		return err
 	}
 	indices, began := slices.Sorted(maps.Keys(active)), now.EpochOf(now.Slot)
-	voting := map[tbls.PublicKey]bool{}
 	var from, until duty.Epoch // the epochs in a row of which the node has told
 	var untold error
 	for {
 		slot, _ := now.SlotAt(time.Now())
 		last := max(now.EpochOf(slot), 1) - 1
 		if last >= began+longestWatch {
-			return nil, fmt.Errorf("nothing was changed, since no beacon node has told for two epochs in a row whether the keys vote: %w",
+			return fmt.Errorf("nothing was changed, since no beacon node has told for two epochs in a row whether the keys vote: %w",
 				cmp.Or(untold, errNoLaterBlocks))
 		}
 		c.Progress("watching the chain for votes", int(until-from), sharedb.DoppelgangerEpochs)
@@ -51,14 +66,16 @@ func (c *command) votingKeys(keys []tbls.PublicKey) ([]tbls.PublicKey, error) {
 			if isLive && last <= began {
 				from, until = last+1, last+1
 			} else if isLive {
-				voting[active[index]] = true
+				if err := saw(active[index]); err != nil {
+					return err
+				}
 			}
 		}
 		if until-from >= sharedb.DoppelgangerEpochs {
-			return slices.SortedFunc(maps.Keys(voting), tbls.PublicKey.Compare), nil
+			return nil
 		}
 		if !wait.Sleep(c.ctx, now.SlotLength) {
-			return nil, c.ctx.Err()
+			return c.ctx.Err()
 		}
 	}
 }

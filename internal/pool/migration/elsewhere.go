@@ -16,7 +16,8 @@ import (
 // All who knew of a stop or a move may have been restored to before it. The key's next holders read no opening, so the
 // migration must not bring it back: see model/chainlog/loststops.go.
 
-// Watch returns those of some keys that vote from now on. It returns none only after two epochs with no vote of any.
+// Watch returns those of some keys that vote from now on, or did in an earlier watch. It returns none only
+// after two epochs with no vote of any.
 type Watch func([]tbls.PublicKey) ([]tbls.PublicKey, error)
 
 // ErrStopsUnnamed asks for what only the guardian knows. A stopped key that rests looks just like one that was never stopped.
@@ -88,7 +89,7 @@ func liveDoubts(keys []tbls.PublicKey, watch Watch) (doubts []Doubt, _ error) {
 	}
 	voting, err := watch(keys)
 	for _, key := range voting {
-		doubts = append(doubts, doubtOfHolders(key, "it votes, so it runs elsewhere, or at members on an earlier release"))
+		doubts = append(doubts, doubtOfHolders(key, "it has voted elsewhere, or at members on an earlier release"))
 	}
 	return doubts, err
 }
