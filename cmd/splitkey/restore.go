@@ -73,8 +73,7 @@ func (o *options) reportRestored(cmd *cobra.Command, restored operator.Restored)
 	}
 	cli.Return(cmd, result)
 	if restored.WasCut {
-		cmd.PrintErrf("WARNING: The file ends before its vault's last saves, so it holds the state before those, less %s "+
-			"and any leanXMSS key that they changed. "+
+		cmd.PrintErrf("WARNING: The file is cut short, so it lacks any shares that came last, and %s that a later save has erased. "+
 			"Use a whole backup if you have one. Otherwise the status will ask the pools for a refresh.\n", cli.Counted(restored.LostShares, "share"))
 	}
 	if restored.Unchanged {

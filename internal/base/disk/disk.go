@@ -13,6 +13,8 @@ import (
 // A file's contents are durable after its Sync, and its name after SyncDir.
 type FS interface {
 	ReadFile(name string) ([]byte, error)
+	// Open is for a regular file that is too large for ReadFile.
+	Open(name string) (Readable, error)
 	// Exposed reports whether users other than its owner may read or write a file.
 	Exposed(name string) bool
 	// Create makes an empty file that only its owner can read. It takes the place of whatever had that name.

@@ -22,6 +22,7 @@ func ReadOnly(dir string) (FS, error) {
 type readOnly struct{ folder folder }
 
 func (r readOnly) ReadFile(name string) ([]byte, error) { return r.folder.ReadFile(name) }
+func (r readOnly) Open(name string) (Readable, error)   { return r.folder.Open(name) }
 func (r readOnly) Exposed(name string) bool             { return r.folder.Exposed(name) }
 
 func (readOnly) Create(string) (File, error)   { return nil, errReadOnly }
@@ -47,4 +48,11 @@ func (a alreadyRead) ReadFile(name string) ([]byte, error) {
 		return a.readOnly.ReadFile(name)
 	}
 	return bytes.Clone(a.contents), nil
+}
+
+func (a alreadyRead) Open(name string) (Readable, error) {
+	if name != a.name {
+		return a.readOnly.Open(name)
+	}
+	return ReadableOf(a.contents), nil
 }

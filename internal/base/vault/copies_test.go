@@ -23,7 +23,7 @@ func TestACopyThatStandsStillDuringASaveIsWhole(t *testing.T) {
 		}
 		_, before := io.ReadFull(copier, copied[:readBefore])
 		if err = p.Append(changeOf(3)); errors.Is(err, ErrNeedsRewrite) {
-			err = p.Rewrite(wholeOf(3))
+			err = p.Rewrite(alone(wholeOf(3)))
 		}
 		_, after := io.ReadFull(copier, copied[readBefore:])
 		if err := errors.Join(before, err, after, copier.Close()); err != nil {

@@ -2,13 +2,11 @@ package vault
 
 import (
 	"bytes"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -59,20 +57,6 @@ type Paged struct {
 	buffer  []byte                  // for readsBack
 }
 
-// CreatePaged is Create for a paged vault.
-func CreatePaged(fs disk.FS, name, kind string, password Password, cost Cost, whole *Change) (*Paged, error) {
-	v, err := deriveIfAbsent(fs, name, kind, password, cost)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	p := &Paged{sealer: sealer{vault: v}}
-	file, err := p.sealWhole(whole)
-	if err != nil {
-		return p, err
-	}
-	return p, p.replace(file, func() error { return checkAbsent(fs, name) })
-}
-
 // WithPassword returns the same vault under another password. The file keeps the old one until the result is rewritten.
 func (p *Paged) WithPassword(password Password, cost Cost) (*Paged, error) {
 	v, err := p.vault.WithPassword(password, cost)
@@ -81,77 +65,6 @@ func (p *Paged) WithPassword(password Password, cost Cost) (*Paged, error) {
 
 // Sizes returns the file's size now, and when it was last written whole.
 func (p *Paged) Sizes() (now, base int) { return offsetOf(p.pages), offsetOf(p.base) }
-
-// Rewrite replaces the file by one with a single change, atomically and durably.
-func (p *Paged) Rewrite(whole *Change) error { return p.RewriteWithin(math.MaxInt, whole) }
-
-// ErrLonger says that a rewrite would outgrow its size. The file is untouched, and the next save must rewrite it.
-var ErrLonger = errors.New("the vault would grow")
-
-// RewriteWithin is Rewrite, unless the new file would be longer than size.
-func (p *Paged) RewriteWithin(size int, whole *Change) error {
-	file, err := p.sealWhole(whole)
-	switch {
-	case err != nil:
-		return err
-	case len(file) > size:
-		return ErrLonger
-	}
-	return p.replace(file, always)
-}
-
-// RewriteAfter is Rewrite for a save that makes the file longer. It writes the earlier state, less the secrets that
-// the change erases, and then the change. So SalvagePaged opens a copy that has the file's earlier size.
-func (p *Paged) RewriteAfter(earlier, change *Change) error {
-	erased := map[SecretName]int{}
-	for _, name := range change.Erased {
-		erased[name]++
-	}
-	first := *earlier
-	first.Added = slices.DeleteFunc(slices.Clone(earlier.Added), func(s Secret) bool {
-		name := s.Name()
-		erased[name]--
-		return erased[name] >= 0
-	})
-	defer clear(first.Added)
-	file, err := p.sealWhole(&first, change)
-	if err != nil {
-		return err
-	}
-	return p.replace(file, always)
-}
-
-func always() error { return nil }
-
-func (p *Paged) replace(file []byte, check func() error) error {
-	if err := disk.ReplaceIf(p.vault.fs, p.vault.name, file, check); err != nil {
-		return fmt.Errorf("saving %s: %w", p.vault.name, err)
-	}
-	p.mark, p.base = slices.Clone(pageOf(file, markPage)), p.pages
-	p.sums = sumsOf(file)
-	return nil
-}
-
-// Copy returns a file with a single change, under the same password.
-func (p *Paged) Copy(whole *Change) ([]byte, error) {
-	return (&Paged{sealer: sealer{vault: p.vault}}).sealWhole(whole)
-}
-
-// sealWhole begins a new file, and returns it.
-func (p *Paged) sealWhole(changes ...*Change) ([]byte, error) {
-	p.mark, p.last, p.pages, p.secrets = nil, changeID{}, firstChangePage, map[uint32][]SecretName{}
-	p.spares = map[uint32][]SecretName{}
-	_, _ = rand.Read(p.fileID[:]) // never fails
-	file := make([]byte, offsetOf(firstChangePage))
-	for _, change := range changes {
-		var err error
-		if file, err = p.encode(file, change, nil, nil); err != nil {
-			return nil, err
-		}
-	}
-	copy(file, slices.Concat(p.sealHeader(), p.sealMark(p.last)))
-	return file, nil
-}
 
 // Sync makes the file that OpenPaged has read durable, and its name too. Call it before the first Append, which syncs
 // no name: whoever put the file there may have been killed first, or may have been cp.
@@ -186,7 +99,7 @@ func (p *Paged) Append(change *Change) error {
 		return ErrNeedsRewrite
 	}
 	end := p.pages
-	pages, err := p.encode(nil, change, left, neighbours)
+	pages, err := p.encode(nil, change, newChangeID(), left, neighbours)
 	if err == nil {
 		err = writeSynced(f, map[uint32][]byte{end: pages})
 	}
@@ -244,10 +157,10 @@ func (p *Paged) leave(f disk.Editable, erased []SecretName) (pages []uint32, nei
 }
 
 // encode appends a change's pages to b, and counts them as a part of the file.
-func (p *Paged) encode(b []byte, change *Change, left []uint32, neighbours []Secret) ([]byte, error) {
+func (p *Paged) encode(b []byte, change *Change, id changeID, left []uint32, neighbours []Secret) ([]byte, error) {
 	start := len(b)
 	follows := p.last
-	_, _ = rand.Read(p.last[:]) // never fails
+	p.last = id
 	b, err := p.sealData(b, p.pages, p.last, follows, change, left, len(neighbours))
 	if err != nil {
 		return nil, err

@@ -49,9 +49,11 @@ func wholeOf(step int) *Change {
 	return &Change{Write: writerOf(dataOf(step)), Added: secretsFrom(story[step][0], story[step][1])}
 }
 
+func alone(c *Change) Whole { return slices.Values([]*Change{c}) }
+
 // tell writes the story up to a step, and returns the file too.
 func tell(t testing.TB, fs disk.FS, last int) (*Paged, []byte) {
-	p, err := CreatePaged(fs, pagedName, "operator", pagedPassword, Light, changeOf(0))
+	p, err := CreatePaged(fs, pagedName, "operator", pagedPassword, Light, alone(changeOf(0)))
 	for step := 1; step <= last && err == nil; step++ {
 		err = p.Append(changeOf(step))
 	}
@@ -138,7 +140,7 @@ func TestAPagedVaultSurvivesAnyFailureAndAnyPowerCut(t *testing.T) {
 		for step = 1; step < len(story); step++ {
 			err := p.Append(changeOf(step))
 			if errors.Is(err, ErrNeedsRewrite) && failing > 0 {
-				err = p.Rewrite(wholeOf(step))
+				err = p.Rewrite(alone(wholeOf(step)))
 			}
 			if err != nil && failing > 0 {
 				continue

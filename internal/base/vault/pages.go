@@ -2,6 +2,7 @@ package vault
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -31,8 +32,12 @@ import (
 // without a torn mark if all else is whole. Any other flaw is damage, so a cut copy never reads as an earlier state, nor a
 // mixture of two copies as a third. The file is written whole, under a new id, once it has three times the size that it
 // needs. That also happens after an interrupted save, if somebody else has touched the file or may have it open, and when
-// a leanXMSS key changes. A save that would so make the file longer writes two changes: the state before it, less the
-// secrets that it erases, and its own.
+// a leanXMSS key changes.
+//
+// A file that is written whole is laid out by age, in changes of about 500 validators. Each validator, with its pending
+// shares, limits and history, lies no later than it first did. If it has outgrown that place, the form that it had there
+// stays, less its erased secrets, and a later change has the rest. So the first n bytes of the file never have less, or an
+// older form of anything, than they had before, and `splitkey restore` can use a copy that ends at any earlier size.
 
 const (
 	pageSize      = 4096 // no sector is larger, so a torn write harms no other page
@@ -62,6 +67,11 @@ func offsetOf(page uint32) int { return int(page) * pageSize }
 // changeID is drawn for each change. Two copies of a file have one file id, and may go on differently. So the mark,
 // each page of secrets and the next change all name their change, and no mixture of two copies opens.
 type changeID [16]byte
+
+func newChangeID() (id changeID) {
+	_, _ = rand.Read(id[:]) // never fails
+	return id
+}
 
 // sealer binds each part to its place in one file.
 type sealer struct {
@@ -166,12 +176,16 @@ type storedChange struct {
 // openData reads the change that begins at a page of the file. If the file ends within its secrets, only its end is set.
 func (s *sealer) openData(file []byte, page uint32) (c storedChange, intact bool) {
 	rest := file[offsetOf(page):]
-	room := uint32(len(rest) / pageSize)
-	if room == 0 {
+	return s.openDataIn(rest, page, uint32(len(rest)/pageSize))
+}
+
+// openDataIn takes the file from that page on, at least to the end of the data, and how many pages the file has from there.
+func (s *sealer) openDataIn(rest []byte, page, room uint32) (c storedChange, intact bool) {
+	if len(rest) < pageSize {
 		return c, false
 	}
 	count := order.Uint32(rest)
-	if count == 0 || count > room {
+	if count == 0 || count > uint32(len(rest)/pageSize) {
 		return c, false
 	}
 	plain, _ := s.open(rest[countSize:offsetOf(count)], dataPart, page)

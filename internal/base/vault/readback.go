@@ -67,7 +67,7 @@ func (p *Paged) Condition() Condition {
 
 // isWhole opens a file as a start would, and uses it up. Of one with another password or salt it can check only the header.
 func (p *Paged) isWhole(file []byte) bool {
-	kind := string(firstLine.FindSubmatch(p.vault.header)[2])
+	kind := p.vault.kind()
 	if IsUnpaged(file) {
 		_, _, _, err := parse(file, kind)
 		return err == nil

@@ -34,7 +34,7 @@ func TestAVaultWithARuinedBeginningOrASecondNameIsDamaged(t *testing.T) {
 func TestEachFileThatWouldNotOpenIsDamaged(t *testing.T) {
 	fs := memdisk.New()
 	p, ours := tell(t, fs, 1)
-	backup, err := p.Copy(wholeOf(1))
+	backup, err := p.Copy(alone(wholeOf(1)))
 	must(t, errors.Join(err, disk.Replace(fs, pagedName, backup)))
 	if p.Condition() != Replaced {
 		t.Error("a whole backup in its place would be overwritten")

@@ -7,7 +7,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/disk"
 )
 
-// SalvagePaged opens a copy of a paged vault that ends before its last saves, as the state before those. A copier makes
+// SalvagePaged opens a copy of a paged vault that ends before its last changes, as the state before those. A copier makes
 // such a file if it takes the size first, and opens the vault after a save. The result lacks each secret that those
 // saves have erased. It is an earlier state, so it is only for a restore, which takes any backup for an old one.
 func SalvagePaged(fs disk.FS, name, kind string, password Password) (*Paged, *Opened, error) {

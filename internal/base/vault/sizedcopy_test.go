@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
@@ -44,14 +43,29 @@ func TestACopyWhoseSizeWasTakenBeforeAppendsLacksOnlyWhatTheyErased(t *testing.T
 	}
 }
 
-// As when saves have made the file longer since, and a later one compacts it.
-func TestACopyWhoseSizeWasTakenBeforeALongerRewriteHasItsSecrets(t *testing.T) {
-	known.Bug(t, "L964", `the copy cannot be salvaged`)
-	fs := memdisk.New()
-	p, before := tell(t, fs, 0)
-	must(t, p.Rewrite(&Change{Write: writerOf(nil), Added: secretsFrom(0, 300)}))
-	after, _ := fs.ReadFile(pagedName)
-	expectSalvaged(t, after[:len(before)], wholeOf(0).Added)
+func TestEachChangeOfAWholeFileIsWhereItsSizeSays(t *testing.T) {
+	fs, ends := memdisk.New(), []int{EmptySize}
+	var changes []*Change
+	for i, data := range []int{0, 4016, 4017, 9000} {
+		changes = append(changes, &Change{Write: writerOf(make([]byte, data)), Added: secretsFrom(200*i, 200*i+63*i)})
+		ends = append(ends, ends[i]+SizeOf(data, 63*i))
+	}
+	p, err := CreatePaged(fs, pagedName, "operator", pagedPassword, Light, slices.Values(changes))
+	must(t, err)
+	found := []int{EmptySize}
+	for _, end := range p.Past {
+		found = append(found, end)
+	}
+	file, _ := fs.ReadFile(pagedName)
+	if !slices.Equal(found, ends) || len(file) != ends[len(ends)-1] {
+		t.Fatalf("the changes of a file of %d bytes end at %v, want %v", len(file), found, ends)
+	}
+	for _, end := range ends[1 : len(ends)-1] {
+		if _, _, err := OpenPaged(diskWithPaged(file[:end]), pagedName, "operator", pagedPassword); !errors.Is(err, ErrDamaged) {
+			t.Errorf("its first %d bytes open with %v", end, err)
+		}
+	}
+	expectSalvaged(t, file[:ends[2]], secretsFrom(200, 263))
 }
 
 func expectSalvaged(t *testing.T, file []byte, want []Secret) {

@@ -143,9 +143,10 @@ func checkAbsent(fs disk.FS, name string) error {
 
 // WithPassword returns the same vault under another password. The file keeps the old password until the result is saved.
 func (v *Vault) WithPassword(password Password, cost Cost) (*Vault, error) {
-	kind := string(firstLine.FindSubmatch(v.header)[2])
-	return derive(v.fs, v.name, kind, password, cost)
+	return derive(v.fs, v.name, v.kind(), password, cost)
 }
+
+func (v *Vault) kind() string { return string(firstLine.FindSubmatch(v.header)[2]) }
 
 // derive returns a vault with a new salt. It writes nothing.
 func derive(fs disk.FS, name, kind string, password Password, cost Cost) (v *Vault, err error) {

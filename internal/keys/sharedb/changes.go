@@ -55,11 +55,6 @@ type difference struct {
 	dropped map[vault.SecretName]int
 }
 
-// whole returns the change that leads from nothing to c.
-func (c *Contents) whole() *vault.Change {
-	return (&difference{before: &Contents{}, news: *c}).change()
-}
-
 func differenceOf(before, after *Contents) *difference {
 	d := &difference{before: before, news: *after, dropped: map[vault.SecretName]int{}}
 	d.news.Peers, d.GonePeers = compare(before.Peers, after.Peers)
@@ -70,7 +65,7 @@ func differenceOf(before, after *Contents) *difference {
 	d.news.Histories, d.GoneHistories = compare(before.Histories, after.Histories)
 
 	drop := func(share *tbls.SecretKey) {
-		if share != nil {
+		if share != nil && share != erasedShare {
 			d.dropped[secretOf(share).Name()]++
 		}
 	}
@@ -103,24 +98,6 @@ func (d *difference) dropsOtherSecrets() bool {
 }
 
 func goes(before, after *izarkey.Holding) bool { return before != nil && after != before }
-
-// withoutOtherSecrets returns the earlier state, less each secret that dropsOtherSecrets finds.
-func (d *difference) withoutOtherSecrets() *Contents {
-	c := d.before.Clone()
-	for _, key := range d.touchedValidators() {
-		if v := c.Validators[key]; goes(v.Izar, d.news.Validators[key].Izar) {
-			v.Izar = nil
-			c.Validators[key] = v
-		}
-	}
-	for _, digest := range d.touchedPending() {
-		if p := c.Pending[digest]; goes(p.Izar, d.news.Pending[digest].Izar) {
-			p.Izar = nil
-			c.Pending[digest] = p
-		}
-	}
-	return c
-}
 
 func compare[K comparable, V any](before, after map[K]V) (different map[K]V, gone []K) {
 	different = map[K]V{}
@@ -179,7 +156,7 @@ func (d *difference) change() *vault.Change {
 }
 
 func (d *difference) keep(share *tbls.SecretKey) {
-	if share == nil {
+	if share == nil || share == erasedShare {
 		return
 	}
 	if secret := secretOf(share); len(d.dropped) > 0 && d.dropped[secret.Name()] > 0 {
@@ -190,8 +167,11 @@ func (d *difference) keep(share *tbls.SecretKey) {
 }
 
 func nameOfShare(share *tbls.SecretKey) vault.SecretName {
-	if share == nil {
+	switch share {
+	case nil:
 		return vault.SecretName{}
+	case erasedShare:
+		return nameOfErased
 	}
 	return secretOf(share).Name()
 }
@@ -226,6 +206,9 @@ var errMisfit = errors.New("the share database's changes do not fit together: re
 // erasedShare stands for a share that the vault no longer has, until a later change removes it.
 var erasedShare = new(tbls.SecretKey)
 
+// nameOfErased is that of no share.
+var nameOfErased = vault.SecretName{1}
+
 type sharesByName map[vault.SecretName]*tbls.SecretKey
 
 func (shares sharesByName) find(name vault.SecretName) *tbls.SecretKey {
@@ -248,9 +231,11 @@ func replayWith(opened *vault.Opened, repair func(*Contents)) (c *Contents, err 
 	}
 	c, repeats := &Contents{}, newRepeats()
 	for _, data := range opened.Data {
-		if c, err = c.after(data, shares, repeats); err != nil {
+		change, err := c.read(data, shares, repeats)
+		if err != nil {
 			return nil, err
 		}
+		c = c.after(change)
 	}
 	repair(c)
 	for _, v := range c.Validators {
@@ -270,8 +255,8 @@ func replayWith(opened *vault.Opened, repair func(*Contents)) (c *Contents, err 
 	return c, nil
 }
 
-// after returns the state after one more change. It uses c up.
-func (c *Contents) after(data []byte, shares sharesByName, repeats repeats) (*Contents, error) {
+// read returns a stored change that follows c.
+func (c *Contents) read(data []byte, shares sharesByName, repeats repeats) (*difference, error) {
 	next, data, err := decodeRecords(data, repeats)
 	if err != nil {
 		return nil, err
@@ -295,13 +280,19 @@ func (c *Contents) after(data []byte, shares sharesByName, repeats repeats) (*Co
 		p.Share = shares.find(f.Pending[i])
 		next.Pending[digest] = p
 	}
+	return &difference{before: c, news: *next, footer: *f}, nil
+}
+
+// after returns the state after a change that it has read. It uses both up.
+func (c *Contents) after(change *difference) *Contents {
+	next, f := &change.news, &change.footer
 	next.Peers = merge(c.Peers, next.Peers, f.GonePeers)
 	next.Validators = merge(c.Validators, next.Validators, f.GoneValidators)
 	next.Pending = merge(c.Pending, next.Pending, f.GonePending)
 	next.Limits = merge(c.Limits, next.Limits, f.GoneLimits)
 	next.Pools = merge(c.Pools, next.Pools, f.GonePools)
 	next.Histories = merge(c.Histories, next.Histories, f.GoneHistories)
-	return next, nil
+	return next
 }
 
 // complete gives an entry's generations their shares, and puts the kept ones between them.

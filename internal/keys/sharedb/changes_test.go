@@ -95,7 +95,11 @@ func changeAtRandom(c *Contents, random *mathrand.Rand) {
 func expectOnlyItsShares(t *testing.T, fs disk.FS, c *Contents) {
 	t.Helper()
 	_, opened, err := vault.OpenPaged(fs, File, kind, password)
-	want, records := c.whole().Added, slices.Concat(must(opened, err).Data...)
+	records := slices.Concat(must(opened, err).Data...)
+	var want []vault.Secret
+	for share := range c.shares {
+		want = append(want, *secretOf(share))
+	}
 	for _, secrets := range [][]vault.Secret{want, opened.Secrets} {
 		slices.SortFunc(secrets, func(a, b vault.Secret) int { return bytes.Compare(a[:], b[:]) })
 	}

@@ -57,9 +57,7 @@ func NewContents(identity ed25519.PrivateKey, record manifest.OperatorRecord) *C
 
 // Create writes a new share database, and never overwrites one.
 func Create(fs disk.FS, password vault.Password, cost vault.Cost, c *Contents) (*DB, error) {
-	whole := c.whole()
-	defer clear(whole.Added)
-	file, err := vault.CreatePaged(fs, File, kind, password, cost, whole)
+	file, err := vault.CreatePaged(fs, File, kind, password, cost, c.whole())
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +122,7 @@ func (db *DB) ChangePassword(password vault.Password, cost vault.Cost) error {
 	if err != nil {
 		return err
 	}
-	if err := save(file.Rewrite, db.Contents().whole()); err != nil {
+	if err := file.Rewrite(db.Contents().byAge(db.file.Past)); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk, and run the command again: %w", err)
 	}
 	db.file = file
@@ -163,7 +161,7 @@ func (db *DB) CheckSaves() error {
 	}
 	db.updating <- struct{}{}
 	defer func() { <-db.updating }()
-	if err := save(db.file.Rewrite, db.Contents().whole()); err != nil {
+	if err := db.rewrite(db.Contents()); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}
 	db.failed.Store(false)
@@ -173,34 +171,19 @@ func (db *DB) CheckSaves() error {
 // saveNext appends what has changed. It writes the vault whole if it cannot, or once most of the file is out of date.
 func (db *DB) saveNext(c *Contents) error {
 	const mostGrowth = 3
-	size, base := db.file.Sizes()
-	if size <= mostGrowth*base || size <= mostGrowth*c.size() {
+	if size, base := db.file.Sizes(); size <= mostGrowth*base || size <= mostGrowth*c.size() {
 		if d := differenceOf(db.Contents(), c); !d.dropsOtherSecrets() {
-			if err := save(db.file.Append, d.change()); !errors.Is(err, vault.ErrNeedsRewrite) {
+			change := d.change()
+			defer clear(change.Added)
+			if err := db.file.Append(change); !errors.Is(err, vault.ErrNeedsRewrite) {
 				return err
 			}
 		}
 	}
-	return db.rewrite(c, size)
+	return db.rewrite(c)
 }
 
-// rewrite leaves something to restore for a copier that has taken the file's size, and opens the new file.
-func (db *DB) rewrite(c *Contents, size int) error {
-	err := save(func(whole *vault.Change) error { return db.file.RewriteWithin(size, whole) }, c.whole())
-	if !errors.Is(err, vault.ErrLonger) {
-		return err
-	}
-	before := differenceOf(db.Contents(), c).withoutOtherSecrets()
-	earlier, change := before.whole(), differenceOf(before, c).change()
-	defer clear(earlier.Added)
-	defer clear(change.Added)
-	return db.file.RewriteAfter(earlier, change)
-}
-
-func save(write func(*vault.Change) error, change *vault.Change) error {
-	defer clear(change.Added)
-	return write(change)
-}
+func (db *DB) rewrite(c *Contents) error { return db.file.Rewrite(c.byAge(db.file.Past)) }
 
 // FinishLastSave syncs the vault, or writes it whole if a crash has interrupted its last save. What Open has read is then durable,
 // and the shares that it lacks are gone. Only the holder of the folder may call it.
@@ -242,7 +225,7 @@ func (db *DB) settle() error {
 	if db.unsynced = false; !db.interrupted {
 		return nil
 	}
-	err := save(db.file.Rewrite, db.Contents().whole())
+	err := db.rewrite(db.Contents())
 	db.interrupted = err != nil
 	return err
 }
@@ -254,7 +237,5 @@ func (db *DB) Copy(enclosed []EnclosedFile) ([]byte, error) {
 	defer func() { <-db.updating }()
 	contents := *db.Contents()
 	contents.Enclosed = enclosed
-	whole := contents.whole()
-	defer clear(whole.Added)
-	return db.file.Copy(whole)
+	return db.file.Copy(contents.whole())
 }

@@ -2,7 +2,6 @@ package sharedb
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -19,20 +18,17 @@ func Salvage(fs disk.FS, name string, password vault.Password) (sealed []byte, l
 	if err != nil {
 		return nil, 0, fmt.Errorf("%s: %w: %w", name, vault.ErrVersion, err)
 	}
-	whole := c.whole()
-	defer clear(whole.Added)
-	sealed, err = file.Copy(whole)
+	sealed, err = file.Copy(c.whole())
 	return sealed, lost, err
 }
 
 func (c *Contents) dropErasedShares() (dropped int) {
 	for key, v := range c.Validators {
-		newest, count := *v.Newest(), len(v.Generations)
-		if newest.Share == erasedShare {
-			newest.Share = nil
+		count := len(v.Generations)
+		if v.Generations = withoutErasedShares(v.Generations); v.Newest().Share == erasedShare {
+			v.Newest().Share = nil
 			dropped++
 		}
-		v.Generations = append(slices.DeleteFunc(v.Generations[:count-1], func(s CertifiedShare) bool { return s.Share == erasedShare }), newest)
 		c.Validators[key], dropped = v, dropped+count-len(v.Generations)
 	}
 	for digest, p := range c.Pending {

@@ -44,7 +44,8 @@ func TestACopyThatEndsWithinALongerRewriteIsSalvaged(t *testing.T) {
 			t.Fatal(err)
 		}
 		got := must(Read(disk.AlreadyRead(File, sealed), File, password))
-		if len(got.Validators) != len(before.Validators) || lost != 1 {
+		// A rewrite leaves no trace of the validator that has gone, and an append leaves it with no share.
+		if wantLost := map[tbls.PublicKey]int{plain: 0, withIzar: 1}[gone]; len(got.Validators) != len(before.Validators)-1+wantLost || lost != wantLost {
 			t.Errorf("the copy has %d validators, and has lost %d shares", len(got.Validators), lost)
 		}
 		for key, v := range got.Validators {

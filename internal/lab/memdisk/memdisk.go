@@ -165,6 +165,15 @@ func (d *Disk) ReadFile(name string) (data []byte, err error) {
 	return data, err
 }
 
+// Open implements disk.FS. It counts as one ReadFile.
+func (d *Disk) Open(name string) (disk.Readable, error) {
+	data, err := d.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	return disk.ReadableOf(data), nil
+}
+
 // Exposed implements disk.FS.
 func (*Disk) Exposed(string) bool { return false }
 

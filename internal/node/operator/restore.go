@@ -36,7 +36,7 @@ type Restored struct {
 	Unchanged bool
 	// TPMFault is why this machine lacks the TPM to which the operator is bound, or nil.
 	TPMFault error
-	// WasCut says that the backup is a copy of a vault that lacks its last saves. Those have taken LostShares with them.
+	// WasCut says that the backup lacks its end, and so what was saved last. Those saves have erased LostShares, at least.
 	WasCut     bool
 	LostShares int
 }
