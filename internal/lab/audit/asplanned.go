@@ -291,7 +291,7 @@ func (r *run) checkImports() {
 
 // checkImport checks one node's import of a block. overtaken is when the node first imported a later one, or never.
 func (r *run) checkImport(operator uint32, line record.Slot, overtaken int64) {
-	earliest, latest := r.importWindow(operator, *line.CameMS)
+	earliest, latest := r.importWindow(operator, *line.CameMS, r.unhanded.importedAt(operator, line.Slot) != r.importedAt(operator, line.Slot))
 	if !line.Orphaned() { // a later block brings this one along
 		earliest = min(earliest, overtaken)
 		latest = min(latest, overtaken)
@@ -311,15 +311,21 @@ func (r *run) checkImport(operator uint32, line record.Slot, overtaken int64) {
 }
 
 // importWindow returns the earliest and the latest moment at which a node imports a block by itself.
-func (r *run) importWindow(operator uint32, cameMS int64) (earliest, latest int64) {
-	lagged, synced := cameMS, cameMS
+func (r *run) importWindow(operator uint32, cameMS int64, wasHanded bool) (earliest, latest int64) {
+	lagged, synced, gossipLag := cameMS, cameMS, int64(0)
 	for _, f := range r.faults[operator].At(cameMS) {
 		switch f.Do {
 		case scenario.LateBlock:
 			lagged += f.LagMS
+		case scenario.LateGossip:
+			gossipLag += f.LagMS
 		case scenario.Syncing:
 			synced = max(synced, f.ToMS)
 		}
 	}
-	return max(lagged, synced), max(lagged+r.scenario.ImportSpreadMS, synced)
+	earliest = lagged + gossipLag
+	if wasHanded {
+		earliest = min(earliest, max(lagged, cameMS+scenario.HandedImportMS))
+	}
+	return max(earliest, synced), max(lagged+gossipLag+r.scenario.ImportSpreadMS, synced)
 }

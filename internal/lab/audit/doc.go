@@ -116,6 +116,18 @@
 //     before its last start that it cannot have regained.
 //   - Exited stake: the fork exits a validator that still has a balance.
 //
+// # Income
+//
+// `income` in the report excuses nothing, and has no say in the verdict. It sets the pool beside plain validator clients:
+// for each duty, the mean over its members of one client with the whole key on that member's machine.
+//
+//   - A plain client asks once, syncs its disk once and publishes once, by the same deadline. It waits out `kill`, `pause`,
+//     `isolate`, `full_disk`, and a node that hangs, is syncing, optimistic or forked. `slow_node` and `slow_disk` delay it.
+//     It votes for its node's head, and loses a block if its node lacks the parent. No other event touches it.
+//   - An attestation pays by stake, with Altair's weights and fines. 44% of a block's pay is its fees, which count as
+//     whole if they reach the least that any member's node offered.
+//   - Blocks count as 19% of the income, as on mainnet, however many the run has. Sync committees are left out.
+//
 // # Committees that change
 //
 // The audit checks partials under the old shares and the new, and fails an honest one that lies outside its generation's

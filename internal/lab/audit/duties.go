@@ -10,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/ethspec"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 const (
@@ -64,6 +65,7 @@ func (r *run) judgeDuties() {
 	report.Latency, report.StressedLatency = o.eligible.latency(), o.stressed.latency()
 	report.BusiestLatency, report.LatencyCurve, report.StressedCurve = o.withBusiest.latency(), o.eligible.curve(), o.stressed.curve()
 	report.WrongHeads = o.wrongHeads
+	report.Income.PoolShare, report.Income.PlainShare = IncomeShares(report.Income)
 	report.EligibleProposals, report.LandedEligibleProposals = len(o.eligibleProposals), o.eligibleProposals.landed()
 	report.ProposalLatency, report.ProposalWaits = o.eligibleProposals.latency(), o.eligibleProposals.waits()
 
@@ -103,8 +105,15 @@ func (r *run) judgeDuty(o *outcomes, d record.Duty) {
 	eligible, stressed := class.Eligible, class.Stressed
 	landed, latency := r.landing(v, d)
 	outcome := Outcome{Slot: d.Slot, Eligible: eligible, Stressed: stressed, LatencyMS: latency}
+	outcome.Kind, outcome.Possible = d.Kind, class.Possible
+	if class.Excuse != AskedTwice {
+		outcome.Pay, outcome.PlainPay = r.countIncome(v, d, landed)
+	}
+	if outcome.Pay < 1 {
+		outcome.Members = r.describeMembers(v, d, conditions)
+	}
 	if landed == nil {
-		outcome.Miss = &Miss{cmp.Or(class.Excuse, r.cause(v, d)), r.troubles(d, conditions)}
+		outcome.Miss = &Miss{cmp.Or(class.Excuse, r.cause(v, d)), troubles(outcome.Members)}
 	}
 	r.result.Outcomes = append(r.result.Outcomes, outcome)
 	if came := v.submission(d); came != nil && r.hasOldParent(came.message) {
@@ -190,25 +199,22 @@ func (r *run) checkShareLanded(rule Rule, name string, g group) {
 	}
 }
 
-func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition, fate string) string {
-	members := make([]string, len(conditions))
+func (r *run) describeMembers(v *validator, d record.Duty, conditions []condition) (members []Member) {
 	for k, id := range r.membersFor(d) {
-		var notes []string
-		for _, f := range r.around(id, d.Slot) {
-			notes = append(notes, strings.TrimSpace(string(f.Do)+" "+f.Disk+f.Direction+f.How+f.With))
-		}
-		if conditions[k] == recovering {
-			notes = append(notes, "recovering")
-		}
-		if d.Kind == record.Attestation && r.behind(id, d.Slot) {
-			notes = append(notes, "behind")
-		}
-		if v.signedBy(id, d) {
-			notes = append(notes, "signed")
-		}
-		if members[k] = fmt.Sprint(id); len(notes) > 0 {
-			members[k] += " (" + strings.Join(notes, ", ") + ")"
-		}
+		m := Member{ID: id, Recovering: conditions[k] == recovering, Signed: v.signedBy(id, d)}
+		m.Behind = d.Kind == record.Attestation && r.behind(id, d.Slot)
+		m.Faults = r.around(id, d.Slot).Where(func(f scenario.Fault) bool {
+			return !f.Do.CutsRoute() || slices.ContainsFunc(r.membersFor(d), func(peer uint32) bool { return slices.Contains(f.Peers, peer) })
+		})
+		members = append(members, m)
+	}
+	return members
+}
+
+func (r *run) describeMiss(v *validator, d record.Duty, conditions []condition, fate string) string {
+	var members []string
+	for _, m := range r.describeMembers(v, d, conditions) {
+		members = append(members, m.String())
 	}
 	return fmt.Sprintf("Validator %d's %s of slot %d (measured slot %d) %s. Operators: %s.",
 		d.Validator, d.Kind, d.Slot, d.Slot-r.cluster.FirstSlot, fate, strings.Join(members, ", "))

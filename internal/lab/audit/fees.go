@@ -46,7 +46,6 @@ func (r *run) judgeGloasProposals() {
 func (r *run) judgeGloasProposal(sofar *proposalTallies, d record.Duty) {
 	v := r.byIndex[d.Validator]
 	owing := r.generationIn(v, d.Slot)
-	recipient := r.recipientIn(v, d.Slot)
 	conditions := r.advance(&owing.committee, d.Slot)
 	class := r.classify(d, owing.Operators, conditions)
 	couldPrepare := troubled(conditions) <= tolerance(owing.Operators) && r.ableBefore(v, d.Slot)
@@ -67,24 +66,11 @@ func (r *run) judgeGloasProposal(sofar *proposalTallies, d record.Duty) {
 		r.find(KeysAndRecord, "The record lacks the bid in validator %d's block of slot %d.", v.Index, d.Slot)
 		return
 	}
-	var earned uint64
-	switch bid := block.Bid; {
-	case bid.SelfBuilt:
-		landedMS := r.cluster.StartMS(d.Slot) + latency
-		envelope := r.judgeEnvelope(&sofar.envelopes, v, d.Slot, block.Root, landedMS, class.Eligible)
-		if envelope != nil && envelope.FeeRecipient == recipient {
-			earned = envelope.Gwei
-		}
-	case block.FeeRecipient != recipient:
-		// checkBlocks has found it.
-	case bid.PaymentMade:
-		earned = bid.Gwei + bid.PaymentGwei
-	case bid.PaymentGwei > 0 && bid.Builder < uint64(r.scenario.BuildersListed()):
-		counts = false // the pool chose to trust this builder, which then kept its payload back
-	default:
-		earned = bid.Gwei
+	if block.Bid.SelfBuilt {
+		r.judgeEnvelope(&sofar.envelopes, v, d.Slot, block.Root, r.cluster.StartMS(d.Slot)+latency, class.Eligible)
 	}
-	if !counts {
+	earned, isOurDoing := r.feesOf(v, d.Slot, block)
+	if !counts || !isOurDoing {
 		return
 	}
 	if block.Bid.SelfBuilt {
@@ -96,6 +82,25 @@ func (r *run) judgeGloasProposal(sofar *proposalTallies, d record.Duty) {
 	report.EarnedGwei += earned
 	report.OfferedGwei += offered
 	sofar.worstLossGwei = max(sofar.worstLossGwei, offered-min(earned, offered))
+}
+
+// feesOf returns what a landed block with a bid paid the pool. It reports false if the pool chose to trust a builder,
+// which then kept its payload back.
+func (r *run) feesOf(v *validator, s duty.Slot, block record.Block) (gwei uint64, counts bool) {
+	recipient := r.recipientIn(v, s)
+	switch bid := block.Bid; {
+	case bid.SelfBuilt:
+		if e := r.revealed(v, s, block.Root); e != nil && e.AtMS < r.payloadDueMS(s) && e.FeeRecipient == recipient {
+			return e.Gwei, true
+		}
+		return 0, true
+	case block.FeeRecipient != recipient:
+		return 0, true // checkBlocks has found it
+	case bid.PaymentMade:
+		return bid.Gwei + bid.PaymentGwei, true
+	default:
+		return bid.Gwei, bid.PaymentGwei == 0 || bid.Builder >= uint64(r.scenario.BuildersListed())
+	}
 }
 
 // ableBefore reports whether a committee could sign in the slot before a proposal, and had known of that proposal.
@@ -164,11 +169,9 @@ func (r *run) revealed(v *validator, s duty.Slot, block duty.Root) (first *recor
 	return first
 }
 
-// judgeEnvelope returns the envelope of a self-built block that landed, or nil if it was not revealed in time.
+// judgeEnvelope counts the envelope of a self-built block that landed.
 // It is eligible if its block was, and at most f members had a fault before its deadline.
-func (r *run) judgeEnvelope(
-	sofar *tally, v *validator, s duty.Slot, block duty.Root, landedMS int64, blockEligible bool,
-) *record.Envelope {
+func (r *run) judgeEnvelope(sofar *tally, v *validator, s duty.Slot, block duty.Root, landedMS int64, blockEligible bool) {
 	owing := r.generationIn(v, s)
 	due := r.payloadDueMS(s)
 	conditions := r.conditionsUntil(owing.Operators, r.advance(&owing.committee, s), s, due)
@@ -176,14 +179,13 @@ func (r *run) judgeEnvelope(
 	envelope := r.revealed(v, s, block)
 	if envelope != nil && envelope.AtMS < due {
 		sofar.add(eligible, troubled(conditions) > 0, max(envelope.AtMS-landedMS, 0))
-		return envelope
+		return
 	}
 	sofar.add(eligible, troubled(conditions) > 0, never)
 	if eligible && len(r.result.Missed) < missedShown {
 		d := record.Duty{Kind: "envelope", Validator: v.Index, Slot: s}
 		r.result.Missed = append(r.result.Missed, r.describeMiss(v, d, conditions, "was not revealed in time"))
 	}
-	return nil
 }
 
 // checkEnvelopeRecipients checks whom a validator's self-built payloads pay. Their bids need not tell the truth.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -29,6 +30,12 @@ func (t *Timeline) indexBlocks(imports []record.Import) {
 	t.imported = make(map[nodeSlot]int64, len(imports))
 	for _, i := range imports {
 		t.imported[nodeSlot{i.Operator, i.Slot}] = i.AtMS
+	}
+	t.unhanded = &Timeline{cluster: t.cluster, slots: t.slots, slotOfBlock: t.slotOfBlock, imported: maps.Clone(t.imported)}
+	for _, i := range imports {
+		if i.GossipMS != 0 {
+			t.unhanded.imported[nodeSlot{i.Operator, i.Slot}] = i.GossipMS
+		}
 	}
 }
 
@@ -119,7 +126,7 @@ func (t *Timeline) plainShare(members []uint32, conditions []condition, s duty.S
 			continue
 		}
 		nodes++
-		if t.headAt(id, s, t.cluster.WaitEndMS(s)) == *t.slots[s].Head {
+		if t.unhanded.headAt(id, s, t.cluster.WaitEndMS(s)) == *t.slots[s].Head {
 			right++
 		}
 	}

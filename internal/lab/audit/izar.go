@@ -18,9 +18,10 @@ const periodEpochs = 8
 
 // izarValidator is the part of a validator's record that only a scenario with Izar has.
 type izarValidator struct {
-	xmss   record.XMSSKey
-	exited bool         // by the fork
-	uses   []record.Use // of members that were never Byzantine
+	xmss     record.XMSSKey
+	exited   bool         // by the fork
+	izarGwei uint64       // its stake from the fork on
+	uses     []record.Use // of members that were never Byzantine
 }
 
 func (v *validator) keys() ethspec.Keys {
@@ -49,6 +50,11 @@ func (r *run) loadIzar(dir string) error {
 	}
 	if r.crossings, err = record.Crossings.Load(dir); err != nil {
 		return err
+	}
+	for _, c := range r.crossings {
+		if v := r.byIndex[c.Validator]; v != nil {
+			v.izarGwei = c.Gwei
+		}
 	}
 	return record.EachUse(dir, func(u record.Use) {
 		if v := r.byIndex[u.Validator]; v != nil && !r.byzantine[u.From] {

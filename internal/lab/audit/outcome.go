@@ -1,10 +1,13 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/record"
+	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
 // Outcome is what became of one attestation or proposal.
@@ -13,6 +16,37 @@ type Outcome struct {
 	Eligible, Stressed bool
 	LatencyMS          int64 // if it landed
 	Miss               *Miss // nil if it landed
+
+	// ExtraOutcomes have none of these.
+	Kind     record.Kind
+	Possible bool
+	// The shares of its full pay that the pool got, and that plain clients would have. Both are 0 if it was asked twice.
+	Pay, PlainPay float64
+	Members       []Member // if the pool got less than all
+}
+
+// Member is how one member of a committee stood for a duty.
+type Member struct {
+	ID                         uint32
+	Faults                     scenario.Faults // from the slot before to the deadline, the healthy ones too
+	Recovering, Behind, Signed bool
+}
+
+func (m Member) String() string {
+	var notes []string
+	for _, f := range m.Faults {
+		notes = append(notes, strings.TrimSpace(string(f.Do)+" "+f.Disk+f.Direction+f.How+f.With))
+	}
+	notes = slices.Compact(notes)
+	for i, applies := range []bool{m.Recovering, m.Behind, m.Signed} {
+		if applies {
+			notes = append(notes, []string{"recovering", "behind", "signed"}[i])
+		}
+	}
+	if len(notes) == 0 {
+		return fmt.Sprint(m.ID)
+	}
+	return fmt.Sprintf("%d (%s)", m.ID, strings.Join(notes, ", "))
 }
 
 // Miss is what the record shows of a duty that did not land.
@@ -40,17 +74,19 @@ const (
 	NotCombined     Cause = "Enough members signed, but no signature reached the chain"
 )
 
-func (r *run) troubles(d record.Duty, conditions []condition) (all []string) {
-	for _, id := range r.membersFor(d) {
-		for _, f := range r.around(id, d.Slot).Where(unhealthy) {
-			all = append(all, string(f.Do))
+func troubles(members []Member) (all []string) {
+	for _, m := range members {
+		for _, f := range m.Faults {
+			if unhealthy(f) || f.Do.CutsRoute() {
+				all = append(all, string(f.Do))
+			}
 		}
-		if d.Kind == record.Attestation && r.behind(id, d.Slot) {
+		if m.Recovering {
+			all = append(all, "recovering")
+		}
+		if m.Behind {
 			all = append(all, "behind")
 		}
-	}
-	if slices.Contains(conditions, recovering) {
-		all = append(all, "recovering")
 	}
 	slices.Sort(all)
 	return slices.Compact(all)

@@ -52,6 +52,7 @@ func (r *Result) Summary() string {
 	if report.Izar != nil {
 		lines = append(lines, izarLines(report.Izar)...)
 	}
+	lines = append(lines, incomeLines(report.Income)...)
 	say("Heads       %d of %d eligible attestations landed with the right head; plain clients would have had %.1f",
 		report.RightHead, report.HeadVotes, report.PlainRightHead)
 	say("  stressed  %d of the %d that landed", report.StressedRightHeads, report.LandedStressedAttestations)

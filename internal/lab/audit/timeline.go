@@ -26,6 +26,7 @@ type Timeline struct {
 
 	slotOfBlock map[duty.Root]duty.Slot // of the measured slots' blocks, orphans too
 	imported    map[nodeSlot]int64      // when each node imported each of those
+	unhanded    *Timeline               // knows only of blocks, as the nodes would have had them by gossip alone
 
 	attested  map[duty.ValidatorIndex]duty.Epoch // of each validator's latest attestation that was classified
 	anchors   map[duty.ValidatorIndex]duty.Epoch // of the leanXMSS keys

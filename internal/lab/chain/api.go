@@ -83,6 +83,9 @@ func (s *server) routeBeaconAPI(mux *http.ServeMux) {
 	if s.Plan.HasGloas() {
 		maps.Copy(routes, s.gloasRoutes())
 	}
+	if s.world.lateGossip {
+		routes["GET /eth/v2/beacon/blocks/{block}"] = s.pastBidBlock
+	}
 	for route, serve := range routes {
 		mux.Handle(route, s.node(serve))
 		mux.Handle(strings.Replace(route, " ", " /operators/{operator}", 1), s.node(serve))

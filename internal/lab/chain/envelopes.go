@@ -47,13 +47,10 @@ func (s *server) submitGloasBlock(c *call) error {
 	if signed.reveal != nil && !signed.reveal.Verify(proposer.vrfRoot, uint64(b.Slot)) {
 		details.Flaw = "its RANDAO reveal is not its proposer's"
 	}
-	outline := phase0.BeaconBlockHeader{
-		Slot:          b.Slot,
-		ProposerIndex: b.ProposerIndex,
-		ParentRoot:    b.ParentRoot,
-		StateRoot:     b.StateRoot,
+	block := signed.proposal(details)
+	if isHanded, err := s.takeHanded(c, block); isHanded {
+		return err
 	}
-	block := proposalOf(outline, signed.bodyRoot, signed.signature, details)
 	var published *publishedBlock // before the block lands, since a node that announces it must take its envelope
 	if details.Flaw == "" && s.checkVersion(c, duty.Slot(b.Slot)) == nil && s.validlySigned(block) {
 		published = s.proposals.publish(c.view, block.message.(duty.Header), bid)
@@ -71,6 +68,11 @@ func (s *server) submitGloasBlock(c *call) error {
 		_, err = s.whenUp(c.request.Context(), c.view.operator, published.readyAt(c.view))
 	}
 	return err
+}
+
+func (r receivedBlock) proposal(details record.Block) submission {
+	outline := phase0.BeaconBlockHeader{Slot: r.Slot, ProposerIndex: r.ProposerIndex, ParentRoot: r.ParentRoot, StateRoot: r.StateRoot}
+	return proposalOf(outline, r.bodyRoot, r.signature, details)
 }
 
 func (s *server) describeBid(bid *gloas.ExecutionPayloadBid) *record.Bid {

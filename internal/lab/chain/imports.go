@@ -12,23 +12,35 @@ import (
 
 // readyAt returns the moment at which a node imports a block, unless a later block gets there first.
 func (w *World) readyAt(operator uint32, b block) time.Duration {
+	byGossip, soonest := w.gossipAt(operator, b)
+	if soonest == byGossip {
+		return byGossip
+	}
+	return min(byGossip, max(soonest, w.handedAt(operator, b)))
+}
+
+// gossipAt is readyAt for a node that is handed nothing. It also returns the same moment without late_gossip.
+func (w *World) gossipAt(operator uint32, b block) (byGossip, soonest time.Duration) {
 	if b.came == never || !w.measured(b.slot) || operator == faultlessNode {
-		return b.came
+		return b.came, b.came
 	}
 	ready := b.came
 	if spread := w.plan.ImportSpreadMS; spread > 0 {
 		ready += milliseconds(w.random("import", uint64(b.slot), uint64(operator)).Int64N(spread + 1))
 	}
-	synced := b.came
+	synced, gossipLag := b.came, time.Duration(0)
 	for _, f := range w.faults[operator] {
 		if f.do == scenario.LateBlock && f.holds(b.came) {
 			ready += f.lag
+		}
+		if f.do == scenario.LateGossip && f.holds(b.came) {
+			gossipLag += f.lag
 		}
 		if f.do == scenario.Syncing && f.holds(b.came) {
 			synced = max(synced, f.to)
 		}
 	}
-	return max(ready, synced)
+	return max(ready+gossipLag, synced), max(ready, synced)
 }
 
 // head returns the latest block that the node has imported.
@@ -80,7 +92,11 @@ func (w *World) Imports(end duty.Slot, zeroMS int64) []record.Import {
 		b := w.blockOf(s)
 		for _, id := range operators {
 			if at := w.importedAt(id, b, w.Start(end)); at != never {
-				imports = append(imports, record.Import{Slot: s, Operator: id, AtMS: zeroMS + at.Milliseconds()})
+				line := record.Import{Slot: s, Operator: id, AtMS: zeroMS + at.Milliseconds()}
+				if byGossip, _ := w.gossipAt(id, b); w.readyAt(id, b) < byGossip {
+					line.GossipMS = zeroMS + byGossip.Milliseconds()
+				}
+				imports = append(imports, line)
 			}
 		}
 	}

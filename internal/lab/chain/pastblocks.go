@@ -54,12 +54,16 @@ func (s *server) pastBlindedBlock(c *call) error {
 	return s.sendSigned(c, b, blind(whole, bellatrix.ExecutionAddress(landed.coinbase())))
 }
 
-// pastBidBlock serves blocks from Gloas on. The chain does not keep the payloads of earlier ones.
+// pastBidBlock serves blocks from Gloas on. The chain does not keep the payloads of earlier ones, and makes them up
+// only under late_gossip.
 func (s *server) pastBidBlock(c *call) error {
 	w := s.world
 	b, err := s.namedBlock(c)
 	if err != nil {
 		return err
+	}
+	if !w.underGloas(b.slot) && w.lateGossip {
+		return s.pastFullBlock(c, b)
 	}
 	if !w.underGloas(b.slot) || b.slot == 0 {
 		return errBeforeGloas
@@ -83,11 +87,22 @@ func (s *server) pastBidBlock(c *call) error {
 	}
 	if w.underIzar(b.slot) {
 		c.Header().Set(versionHeader, ethspec.Izar)
-		return c.sendEncoded(heze.Wrap(unsignedIzarBlock(q, bid)), nil)
+		signed := heze.Wrap(unsignedIzarBlock(q, bid))
+		if w.lateGossip {
+			body, err := signed.MarshalSSZ()
+			if err := errors.Join(err, s.noteServed(b, body)); err != nil {
+				return err
+			}
+		}
+		return c.sendEncoded(signed, nil)
 	}
 	draft := &apigloas.BlockContents{Block: blockAround(&gloas.SignedExecutionPayloadBid{Message: bid}, q, noiseFrom(b.root))}
 	s.setSyncBits(c.view, b, draft.Block.Body.SyncAggregate)
-	return s.sendSigned(c, b, builders.FormsOf(s.network, draft).Block)
+	message := builders.FormsOf(s.network, draft).Block
+	if w.lateGossip {
+		return s.sendToHandOn(c, b, message, nil)
+	}
+	return s.sendSigned(c, b, message)
 }
 
 func (s *server) setSyncBits(view View, b block, aggregate *altair.SyncAggregate) {

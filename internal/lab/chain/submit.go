@@ -47,6 +47,9 @@ func (s *server) submitOlderBlock(c *call, read func(body []byte, ssz bool) (sub
 	if s.world.underGloas(block.duty.Slot) {
 		return badRequest(errors.New("since Gloas, a block holds a bid, and no payload or header of one"))
 	}
+	if isHanded, err := s.takeHanded(c, block); isHanded {
+		return err
+	}
 	return s.take(c, block)
 }
 
@@ -122,6 +125,7 @@ func (s *server) take(c *call, submissions ...submission) error {
 		submissions[i].at = s.start.Add(c.view.at)
 		if s.Plan.OwnBlocks && submissions[i].block != nil {
 			submissions[i].at = s.start.Add(s.landBlock(submissions[i]))
+			s.handOwnBlock(c.view.operator, submissions[i].duty.Slot, submissions[i].block.Root)
 		}
 	}
 	return s.recorder.receive(func(q *inbox) { q.submissions = append(q.submissions, submissions...) })

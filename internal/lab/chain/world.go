@@ -37,6 +37,8 @@ type World struct {
 	own        ownBlocks
 	empty      map[duty.Slot]bool // the slots in which another's block never comes
 	answers    answerCache
+	lateGossip bool // at any node
+	handed     handings
 }
 
 // span is the time from one moment up to, but not including, another.
@@ -106,7 +108,8 @@ func (w *World) add(f scenario.Fault) {
 	case scenario.NoFinality:
 		w.noFinality = append(w.noFinality, during)
 	case scenario.BeaconDown, scenario.ExecutionDown, scenario.LateBlock, scenario.Syncing, scenario.Optimistic, scenario.Fork, scenario.Bait,
-		scenario.SlowNode, scenario.FrozenNode:
+		scenario.SlowNode, scenario.FrozenNode, scenario.LateGossip:
+		w.lateGossip = w.lateGossip || f.Do == scenario.LateGossip
 		w.faults[f.Operator] = append(w.faults[f.Operator], fault{during, f.Do, f.With, milliseconds(f.LagMS), milliseconds(f.DelayMS)})
 	}
 	if f.Do == scenario.Bait && f.With == scenario.BaitSurround && !slices.Contains(w.surrounds, during) {

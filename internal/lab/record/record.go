@@ -195,6 +195,8 @@ type Import struct {
 	Slot     duty.Slot `json:"slot"`
 	Operator uint32    `json:"operator"`
 	AtMS     int64     `json:"at_ms"`
+	// If the node was handed the block: when it would have imported it by its late gossip.
+	GossipMS int64 `json:"gossip_ms,omitempty"`
 }
 
 // Duty is one that the canonical chain issued, and did not withdraw before its slot.

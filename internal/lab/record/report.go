@@ -50,6 +50,8 @@ type Report struct {
 	RightHead      int     `json:"right_head"`       // those that landed with the canonical head
 	PlainRightHead float64 `json:"plain_right_head"` // the same, for plain clients on the members' nodes
 
+	Income Income `json:"income"`
+
 	EmptySlots      int `json:"empty_slots"`
 	OrphanedSlots   int `json:"orphaned_slots"`
 	OldParents      int `json:"old_parents"`      // our signed blocks that skip the canonical block before them

@@ -28,6 +28,7 @@ var (
 
 	layout = template.Must(template.New(File).Funcs(template.FuncMap{
 		"count": count, "share": share, "wait": wait,
+		"percent": func(x float64) string { return fmt.Sprintf("%.2f%%", 100*x) },
 		"rounded": func(x float64) int { return int(math.Round(x)) },
 		"list":    func(items ...any) []any { return items },
 	}).Parse(source))

@@ -219,7 +219,7 @@ func (e Event) checkDetails() error {
 		return within("the size of offset_ms", max(e.OffsetMS, -e.OffsetMS), 1, maxMS)
 	case Lie:
 		return oneOf("how", e.How, append(slices.Clone(Lies), LieRepeatPackets, LieWrongTarget, LieTakeFees))
-	case LateBlock:
+	case LateBlock, LateGossip:
 		return within("lag_ms", e.LagMS, 1, maxMS)
 	case Pin:
 		return within("cores", e.Cores, 1, 4096)

@@ -39,6 +39,9 @@ const (
 	Flap       Action = "flap"
 	SlowNode   Action = "slow_node"   // its node takes up each request `delay_ms` late
 	FrozenNode Action = "frozen_node" // its node answers nothing, and sends no event, for each slot's first `freeze_ms`
+	// As `late_block`, but a block that is published to its node is imported 100 ms later, unless the node's own draw or
+	// another event makes that later still. Nodes then serve blocks of every fork, which can be handed on.
+	LateGossip Action = "late_gossip"
 )
 
 // FaultClass is what an action makes its operator count as.
@@ -83,6 +86,7 @@ var actions = map[Action]struct {
 	Flap:       {countsAs: Faulty, keys: []string{"peers", "direction", "down_ms", "up_ms"}},
 	SlowNode:   {countsAs: Faulty, keys: []string{"delay_ms"}},
 	FrozenNode: {countsAs: Faulty, keys: []string{"freeze_ms"}},
+	LateGossip: {keys: []string{"lag_ms"}},
 }
 
 // Known reports whether a is an action at all.

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 )
 
 // This file has the events that break a machine by half: its routes to some peers, or its node for a part of the time.
+
+// HandedImportMS is how long a node under late_gossip takes to import a block that is published to it.
+const HandedImportMS = 100
 
 // CutsRoute reports whether the action breaks the direct route between two operators, and leaves their other routes alone.
 func (a Action) CutsRoute() bool { return a == Cut || a == Flap }
@@ -53,8 +57,8 @@ func (s *Scenario) checkRoutes(e Event) error {
 	return oneOf("direction", e.Direction, directions)
 }
 
-// spells yields the faults that one operator's part in an event comes to. That is the whole, but for an event that comes and goes.
-func (p *Plan) spells(whole Fault) func(yield func(Fault) bool) {
+// Outages yields the faults that one operator's part in an event comes to. That is the whole, but for an event that comes and goes.
+func (p *Plan) Outages(whole Fault) iter.Seq[Fault] {
 	first, length, period := whole.FromMS, whole.DownMS, whole.DownMS+whole.UpMS
 	if whole.Do == FrozenNode {
 		first, length, period = whole.FromMS-whole.FromMS%p.SlotMS, whole.FreezeMS, p.SlotMS

@@ -134,7 +134,7 @@ func (p *Plan) schedule(e Event, operators picker) error {
 		}
 		for _, fault.Operator = range who {
 			fault.Peers = operators.peersOf(fault.Operator, e.Peers)
-			for spell := range p.spells(fault) {
+			for spell := range p.Outages(fault) {
 				if p.Faults = append(p.Faults, spell); len(p.Faults) > maxFaults {
 					break
 				}
