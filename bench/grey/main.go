@@ -27,6 +27,7 @@ import (
 var (
 	seed       = flag.Uint64("seed", 1, "gives the committees and the faults")
 	runs       = flag.Int("runs", 4, "the size of a suite: 4 gives over 2,000 blocks, and 560 for far")
+	slots      = flag.Int("slots", 512, "of each run of gloas and izar; the default is two periods of a leanXMSS key")
 	share      = flag.Float64("fault-share", 0.03, "of each operator's time, in gloas and izar; more finds the causes of losses sooner")
 	only       = flag.String("only", "", "leave out the runs whose names lack this text")
 	out        = flag.String("out", "runs/grey", "the folder for each run's scenario and result")
@@ -73,15 +74,15 @@ func run(ctx context.Context) error {
 }
 
 func chooseTrials(names []string) (trials []trial, err error) {
-	if *runs < 1 || !(*share > 0 && *share < 1) {
-		return nil, errors.New("--runs must be 1 or more, and --fault-share between 0 and 1")
+	if *runs < 1 || *slots < 1 || !(*share > 0 && *share < 1) {
+		return nil, errors.New("--runs and --slots must be 1 or more, and --fault-share between 0 and 1")
 	}
 	choice := "after any flags, name one or more of " + strings.Join(slices.Sorted(maps.Keys(suites)), ", ")
 	for _, name := range names {
 		if suites[name] == nil {
 			return nil, fmt.Errorf("%q is no suite: %s", name, choice)
 		}
-		trials = append(trials, suites[name](shape{*seed, *runs, *share})...)
+		trials = append(trials, suites[name](shape{*seed, *runs, *slots, *share})...)
 	}
 	trials = slices.DeleteFunc(trials, func(t trial) bool { return !strings.Contains(t.name, *only) })
 	if len(trials) == 0 {

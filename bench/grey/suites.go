@@ -37,9 +37,9 @@ func (t trial) scenario() ([]byte, error) {
 
 // shape is what the command line says of a suite's runs.
 type shape struct {
-	seed       uint64
-	runs       int
-	faultShare float64
+	seed        uint64
+	runs, slots int
+	faultShare  float64
 }
 
 var suites = map[string]func(shape) []trial{
@@ -54,7 +54,6 @@ var suites = map[string]func(shape) []trial{
 const (
 	mixtureOperators  = 24
 	mixtureValidators = 64
-	mixtureSlots      = 512 // two periods of a leanXMSS key
 
 	shortestFault, longestFault = 2, 64 // in slots
 )
@@ -74,23 +73,37 @@ var greyKinds = []string{
 func mixtures(group string, s shape, fork string) (trials []trial) {
 	for run := range s.runs {
 		seed := 1000*s.seed + uint64(run)
-		events := drawFaults(rand.New(scenario.Stream(seed, "grey faults")), s.faultShare)
+		events := drawFaults(rand.New(scenario.Stream(seed, "grey faults")), s)
 		pool := fmt.Sprintf("{seed: %d, operators: %d, validators: %d, operator_skew: 0.5, slots: %d, events: [%s]}",
-			seed, mixtureOperators, mixtureValidators, mixtureSlots, strings.Join(events, ", "))
+			seed, mixtureOperators, mixtureValidators, s.slots, strings.Join(events, ", "))
 		trials = append(trials, trial{fmt.Sprint(group, "-", seed), group, []string{pool, fork}})
 	}
 	return trials
 }
 
 // drawFaults has each operator be sound and faulty in turn. The kinds are dealt from a pack, so their shares stay equal.
-func drawFaults(random *rand.Rand, share float64) (events []string) {
+// A run has few faults, so their time would vary by a quarter. Of many draws, the one that is nearest to the share is taken.
+func drawFaults(random *rand.Rand, s shape) (events []string) {
+	const draws = 100
+	leastError := math.Inf(1)
+	for range draws {
+		drawn, slots := drawTurns(random, s.faultShare, float64(s.slots))
+		if off := math.Abs(slots - s.faultShare*float64(s.slots*mixtureOperators)); off < leastError {
+			events, leastError = drawn, off
+		}
+	}
+	return events
+}
+
+// drawTurns also returns for how many slots its faults last in all.
+func drawTurns(random *rand.Rand, share, slots float64) (events []string, faulty float64) {
 	const meanFault = (shortestFault + longestFault) / 2.0
 	var pack []int
 	for id := 1; id <= mixtureOperators; id++ {
 		// The turns begin long before slot 0, so that slot 0 is like any other.
 		for end := -8.0 * longestFault; ; {
 			begin := end + random.ExpFloat64()*meanFault*(1-share)/share
-			if end = begin + shortestFault + random.Float64()*(longestFault-shortestFault); begin >= mixtureSlots {
+			if end = begin + shortestFault + random.Float64()*(longestFault-shortestFault); begin >= slots {
 				break
 			}
 			if begin = math.Max(begin, 0); end <= begin {
@@ -101,9 +114,10 @@ func drawFaults(random *rand.Rand, share float64) (events []string) {
 			}
 			events = append(events, fmt.Sprintf("{at: %.3f, for: %.3f, who: {ids: [%d]}, %s}", begin, end-begin, id, greyKinds[pack[0]]))
 			pack = pack[1:]
+			faulty += min(end, slots) - begin
 		}
 	}
-	return events
+	return events, faulty
 }
 
 // everyKind holds each of the lab's faults that virtual time can show, by name. A flood takes real processors.

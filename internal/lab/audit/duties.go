@@ -200,6 +200,9 @@ func (r *run) checkShareLanded(rule Rule, name string, g group) {
 }
 
 func (r *run) describeMembers(v *validator, d record.Duty, conditions []condition) (members []Member) {
+	if d.Kind == record.Proposal {
+		conditions = r.forLanes(v.Index, r.membersFor(d), conditions, d.Slot)
+	}
 	for k, id := range r.membersFor(d) {
 		m := Member{ID: id, Recovering: conditions[k] == recovering, Signed: v.signedBy(id, d)}
 		m.Behind = d.Kind == record.Attestation && r.behind(id, d.Slot)

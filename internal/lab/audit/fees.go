@@ -103,18 +103,17 @@ func (r *run) feesOf(v *validator, s duty.Slot, block record.Block) (gwei uint64
 	}
 }
 
+// forkBarsPreferences reports whether no client at all can have preferences for a slot.
+// Izar's first epoch has none, and Electra names no proposers of the next epoch.
+func (r *run) forkBarsPreferences(s duty.Slot) bool {
+	skipsFulu := r.scenario.GloasEpoch != nil && *r.scenario.GloasEpoch == r.scenario.FuluEpoch
+	return r.network.UnderIzar(s) && !r.network.UnderIzar(s-duty.Slot(r.cluster.SlotsPerEpoch)) || skipsFulu && !r.network.UnderGloas(s-1)
+}
+
 // ableBefore reports whether a committee could sign in the slot before a proposal, and had known of that proposal.
 // In a handover's first slot, that committee is the former one.
 func (r *run) ableBefore(v *validator, s duty.Slot) bool {
-	if s == r.cluster.FirstSlot {
-		return false
-	}
-	// Izar's first epoch has no preferences.
-	if r.network.UnderIzar(s) && !r.network.UnderIzar(s-duty.Slot(r.cluster.SlotsPerEpoch)) {
-		return false
-	}
-	// Electra names no proposers of the next epoch.
-	if skipsFulu := r.scenario.GloasEpoch != nil && *r.scenario.GloasEpoch == r.scenario.FuluEpoch; skipsFulu && !r.network.UnderGloas(s-1) {
+	if s == r.cluster.FirstSlot || r.forkBarsPreferences(s) {
 		return false
 	}
 	owing := cmp.Or(r.generationIn(v, s-1), r.generationIn(v, s))

@@ -69,7 +69,7 @@ func (r *run) ownTakings(v *validator, d record.Duty, landed duty.Message) takin
 		return takings{}
 	}
 	block := r.blocks[landed.Root()]
-	if block.Bid == nil {
+	if block.Bid == nil || r.forkBarsPreferences(d.Slot) {
 		return takings{landed: true, fees: 1}
 	}
 	// A plain client takes what its node offers. To take no less than the poorest of them counts as all, and so does more.

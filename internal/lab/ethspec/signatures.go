@@ -2,6 +2,7 @@ package ethspec
 
 import (
 	"slices"
+	"sync/atomic"
 
 	blst "github.com/supranational/blst/bindings/go"
 
@@ -27,6 +28,21 @@ type Claim struct {
 
 // True checks one claim.
 func (c Claim) True() bool {
+	place := &recentlyTrue[c.Root[0]]
+	if last := place.Load(); last != nil && *last == c {
+		return true
+	}
+	valid := c.verify()
+	if valid {
+		place.Store(&c)
+	}
+	return valid
+}
+
+// recentlyTrue spares the chain a check for each member that sends it the same block or auth. Its index is a root's first byte.
+var recentlyTrue [256]atomic.Pointer[Claim]
+
+func (c Claim) verify() bool {
 	if c.xmssSignature != "" {
 		return c.trueByXMSS()
 	}

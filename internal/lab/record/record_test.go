@@ -35,7 +35,7 @@ func TestKeysAreTheFormats(t *testing.T) {
 	for want, line := range map[string]any{
 		`{"slot":1,"block_at_ms":2,"head":null,"block":null,"came_ms":null,"parent":` + zero + `,"target":` + zero +
 			`,"source_epoch":3}`: Slot{Slot: 1, BlockAtMS: 2, SourceEpoch: 3},
-		`{"slot":1,"operator":2,"at_ms":3}`:                                                         Import{1, 2, 3},
+		`{"slot":1,"operator":2,"at_ms":3}`:                                                         Import{Slot: 1, Operator: 2, AtMS: 3},
 		`{"kind":"proposal","validator":1,"slot":2}`:                                                Duty{Proposal, 1, 2},
 		`{"at_ms":3,"from":3,"kind":"proposal","validator":4,"message":null,"signature":"0x07"}`:    partials[2],
 		`{"at_ms":1,"kind":"proposal","validator":2,"message":null,"signature":"0x","verdict":"a"}`: Submission{1, Proposal, 2, nil, nil, "a"},
