@@ -64,9 +64,13 @@ type Agreement struct {
 
 // Join begins consensus, in which a family's judge weighs the values.
 func (a *Agreement) Join(terms Terms, judge qbft.Judge) {
-	a.Instance, a.View, a.duty = terms.Instance, terms.View, terms.Duties[0]
+	a.accept(terms)
 	a.Voters = Voters(terms.Cluster, a.ID)
 	a.Consensus = qbft.New(a.Voters, a.memberOf(a.Self), terms.Identity, judge)
+}
+
+func (a *Agreement) accept(terms Terms) {
+	a.Instance, a.View, a.duty = terms.Instance, terms.View, terms.Duties[0]
 }
 
 // Voters returns the QBFT committee of an instance. The first leader changes with every slot.

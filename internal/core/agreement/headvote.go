@@ -20,25 +20,27 @@ import (
 // of f+1 honest members. Only with three heads or more can none have, and the leader then falls back on a common vote.
 // In an epoch's first slot there is none, and the fallback is the middle one of the heads: see Behind.
 
-// HeadVote is the consensus on an attestation or a sync message.
+// HeadVote is the consensus on an attestation or a sync message. Its Consensus is nil while the ballot will do.
 type HeadVote struct {
 	leaderless
 	heads    *heads.Log
-	network  duty.Network
+	cluster  *cluster.Cluster
 	identity ed25519.PrivateKey
 	known    Sightings
+
+	ballot qbft.Ballot
+	own    duty.Value // what was offered, or nil
+	mailer *Mailer
+	unsent qbft.Message // the ballot's vote, while the mailer has it
 }
 
 // NewHeadVote joins that consensus. It decides on marks where it can.
-func NewHeadVote(terms Terms, log *heads.Log, known Sightings) *HeadVote {
-	v := &HeadVote{heads: log, network: terms.Cluster.Network, identity: terms.Identity, known: known}
-	v.join(terms, v)
-	v.Consensus.UseMarks(v)
+func NewHeadVote(terms Terms, log *heads.Log, known Sightings, mailer *Mailer) *HeadVote {
+	v := &HeadVote{heads: log, cluster: terms.Cluster, identity: terms.Identity, known: known, mailer: mailer}
+	v.accept(terms)
+	v.ballot = qbft.NewBallot(len(v.Committee.Members), v.memberOf(v.Self), v)
 	return v
 }
-
-// Concurs reports whether a member's first vote is for the decided head. Any other lies, lags, or may be dead.
-func (v *HeadVote) Concurs(id cluster.OperatorID) bool { return v.Consensus.Concurs(v.memberOf(id)) }
 
 // Verdict implements qbft.Judge.
 func (v *HeadVote) Verdict(encoded []byte) qbft.Verdict {

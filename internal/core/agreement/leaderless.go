@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -18,7 +19,11 @@ type leaderless struct {
 
 func (l *leaderless) join(terms Terms, judge qbft.Judge) {
 	l.Join(terms, judge)
-	l.timer = roundTimer{Instance: l.Instance, before: terms.Before, voters: &l.Voters, consensus: l.Consensus}
+	l.startTimer(terms.Before)
+}
+
+func (l *leaderless) startTimer(before *instance.Instance) {
+	l.timer = roundTimer{Instance: l.Instance, before: before, voters: &l.Voters, consensus: l.Consensus}
 }
 
 // See implements Rules.

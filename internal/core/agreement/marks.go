@@ -2,6 +2,7 @@ package agreement
 
 import (
 	"crypto/ed25519"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/qbft"
@@ -29,7 +30,7 @@ func (v *HeadVote) Sight(d qbft.Digest, encoded []byte) (_ qbft.Sighting, made b
 	}
 	key := sightingKey{v.Self, v.ID.Kind, d}
 	if _, signed := v.known[key]; !signed {
-		v.known[key] = [ed25519.SignatureSize]byte(ed25519.Sign(v.identity, wire.Sighted(v.network, v.ID.Kind, d)))
+		v.known[key] = [ed25519.SignatureSize]byte(ed25519.Sign(v.identity, wire.Sighted(v.cluster.Network, v.ID.Kind, d)))
 	}
 	return qbft.Sighting{Signer: v.memberOf(v.Self), Signature: v.known[key]}, true
 }
@@ -40,7 +41,7 @@ func (v *HeadVote) Genuine(d qbft.Digest, s qbft.Sighting) bool {
 	if signature, checked := v.known[key]; checked && signature == s.Signature {
 		return true
 	}
-	if !ed25519.Verify(v.Voters.Keys[s.Signer], wire.Sighted(v.network, v.ID.Kind, d), s.Signature[:]) {
+	if !ed25519.Verify(v.cluster.Operator(key.signer).Identity, wire.Sighted(v.cluster.Network, v.ID.Kind, d), s.Signature[:]) {
 		return false
 	}
 	v.known[key] = s.Signature
@@ -48,9 +49,11 @@ func (v *HeadVote) Genuine(d qbft.Digest, s qbft.Sighting) bool {
 }
 
 // Timely implements qbft.Marker. No member votes for an older head before the wait for the block ends.
-func (v *HeadVote) Timely() bool {
+func (v *HeadVote) Timely() bool { return !v.Reached(v.timelyUntil()) }
+
+func (v *HeadVote) timelyUntil() time.Time {
 	margin := max(v.Pace.Ready.Sub(v.Pace.Opens)/8, v.QuorumTrip())
-	return !v.Reached(v.Pace.Ready.Add(-margin))
+	return v.Pace.Ready.Add(-margin)
 }
 
 // AwaitsReports implements qbft.Marker.

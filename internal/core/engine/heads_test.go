@@ -19,8 +19,9 @@ const (
 )
 
 // newChainNetwork has beacon nodes whose attestation data names the last block that they have announced.
-func newChainNetwork(t *testing.T, size int) *network {
-	n := newNetwork(t, size)
+func newChainNetwork(t *testing.T, size int) *network { return newNetwork(t, size).withChain() }
+
+func (n *network) withChain() *network {
 	for _, m := range n.members {
 		m.answer = func(a duty.Attestation) duty.Attestation {
 			a.Head = blockOf(m.announced)

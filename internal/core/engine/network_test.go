@@ -54,12 +54,15 @@ type network struct {
 	prepare         func(*process, *driver.Folder) // may be nil
 
 	intercept func(*member, engine.Action) (handled bool)
+	watch     func(from, to cluster.OperatorID, f wire.Frame)
+	earlier   cluster.OperatorID // has announced no frame, as a member of v0.3.1
 
 	source func(duty.Epoch) duty.Epoch
 	tamper func(from, to cluster.OperatorID, f wire.Frame) wire.Frame // nil drops the frame
 	landed map[duty.Slot]time.Duration                                // into the slot
 	votes  map[duty.Slot]duty.Attestation                             // the first that landed
 
+	heads        map[turn]duty.Root
 	submitters   map[duty.Slot][]cluster.OperatorID
 	pairings     int
 	highestRound qbft.Round
@@ -89,13 +92,22 @@ type member struct {
 
 // newNetwork starts operators 1 to size. If there are successors, each validator has a second sharing among them.
 func newNetwork(t testing.TB, size int, successors ...uint32) *network {
+	var ids []uint32
+	for id := range uint32(size) {
+		ids = append(ids, id+1)
+	}
+	return newNetworkOf(t, slices.Max(append([]uint32{uint32(size)}, successors...)), [][]uint32{ids}, successors...)
+}
+
+// newNetworkOf starts so many operators. The validators take the committees in turn.
+func newNetworkOf(t testing.TB, operators uint32, committees [][]uint32, successors ...uint32) *network {
 	order := dealer.Order{Network: duty.Network{GenesisValidatorsRoot: chain.GenesisValidatorsRoot}, Successors: map[int][]uint32{}}
 	var ids []uint32
-	for id := range slices.Max(append([]uint32{uint32(size)}, successors...)) {
+	for id := range operators {
 		ids, order.Addresses = append(ids, id+1), append(order.Addresses, fmt.Sprint("127.0.0.1:", id+1))
 	}
 	for v := range slotsPerEpoch {
-		order.Committees, order.Successors[v] = append(order.Committees, ids[:size]), successors
+		order.Committees, order.Successors[v] = append(order.Committees, committees[v%len(committees)]), successors
 	}
 	keys, err := dealer.Deal(order, rand.Reader)
 	if err != nil {
@@ -109,7 +121,7 @@ func newNetwork(t testing.TB, size int, successors ...uint32) *network {
 		records: records, chain: chain, attestationWait: 2 * time.Second, votes: map[duty.Slot]duty.Attestation{},
 		t: t, keys: keys, now: chain.Start(firstSlot - 1), members: map[cluster.OperatorID]*member{},
 		source: func(e duty.Epoch) duty.Epoch { return e - 1 }, landed: map[duty.Slot]time.Duration{},
-		delayed: map[time.Time][]func(){}, submitters: map[duty.Slot][]cluster.OperatorID{},
+		delayed: map[time.Time][]func(){}, submitters: map[duty.Slot][]cluster.OperatorID{}, heads: map[turn]duty.Root{},
 	}
 	for _, id := range ids {
 		n.start(cluster.OperatorID(id), memdisk.New())

@@ -245,6 +245,7 @@ func (p *process) Submit(_ context.Context, signed []duty.Signed) error {
 			n.t.Fatalf("operator %d submitted a %v with another message's signature", p.member.Self, s.Duty.Kind)
 		}
 		slot := s.Duty.Slot
+		n.heads[turn{slot, s.Duty.Validator}], _ = duty.HeadOf(s.Value)
 		n.submitters[slot] = append(n.submitters[slot], p.member.Self)
 		if _, again := n.landed[slot]; !again {
 			n.landed[slot] = n.now.Sub(chain.Start(slot))
@@ -266,11 +267,17 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	if partials, ok := frame.(*wire.Partials); ok {
 		m.released[partials.Instance.Slot] = true
 	}
+	if n.watch != nil {
+		n.watch(m.Self, to, frame)
+	}
 	if n.tamper != nil {
 		frame = n.tamper(m.Self, to, frame)
 	}
 	if vote, ok := frame.(*wire.Consensus); ok {
 		n.highestRound = max(n.highestRound, vote.Round)
+	}
+	if _, ok := frame.(*wire.Votes); ok {
+		n.highestRound = max(n.highestRound, 1)
 	}
 	deliver := func() { n.post(to, engine.Received{From: m.Self, Frame: wire.Encode(sent, frame)}) }
 	switch at := n.now.Add(m.lag); {
@@ -282,7 +289,11 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 	}
 }
 
-func (*process) Knows(cluster.OperatorID, byte) bool { return true }
+// Knows is false while a test handles the frames, so that it sees one for each vote, as a member of v0.3.1 would.
+func (p *process) Knows(peer cluster.OperatorID, _ byte) bool {
+	n := p.network
+	return n.tamper == nil && n.intercept == nil && peer != n.earlier && p.member.Self != n.earlier
+}
 
 func (p *process) Twinned() bool               { return false }
 func (p *process) Contents() *sharedb.Contents { return p.shares }

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/wire"
 )
@@ -9,6 +11,7 @@ import (
 var (
 	errUnknownKind = errors.New("it names no kind of duty that this build knows")
 	errNoBody      = errors.New("it is about a block body, and its kind of duty has none")
+	errNoHead      = errors.New("it has votes for a head, and its kind of duty has none")
 	errStray       = errors.New("it is about a committee that we do not share; a few are usual when seats change")
 )
 
@@ -40,6 +43,18 @@ func (e *Engine) route(f taskFrame) {
 		e.slot.hold(id, f)
 	}
 	t.advance()
+}
+
+// routeVotes is where a peer's sighting of the slot's block arrives, with its first votes in all that we share.
+func (e *Engine) routeVotes(from *peer, votes *wire.Votes, sent time.Time) {
+	if !votes.Kind.WaitsForHead() {
+		e.peers.dropMalformed(from.id, errNoHead)
+		return
+	}
+	from.meter.CloseLoop(votes.Delay)
+	for vote := range votes.Each() {
+		e.route(taskFrame{from, vote, len(vote.Value) + ed25519.SignatureSize*len(vote.Sightings), sent})
+	}
 }
 
 // timely reports whether an instance belongs to the next slot, or to this slot and is not yet past.

@@ -65,7 +65,7 @@ func (v *voteRules) settle() {
 		if !v.mayJoin(view, opened) {
 			return
 		}
-		v.headVote = agreement.NewHeadVote(v.join(view), v.slot.heads, v.slot.sightings)
+		v.headVote = agreement.NewHeadVote(v.join(view), v.slot.heads, v.slot.sightings, v.slot.mailer)
 		v.consensus = v.headVote
 	}
 	v.consensus.See(view)

@@ -39,6 +39,9 @@ func (m *Meter) Note(frame wire.Frame, sent, now time.Time) {
 	}
 }
 
+// Inward returns how long the peer's latest frame seemed to take.
+func (m *Meter) Inward() wire.Delay { return m.inward }
+
 // CloseLoop takes the peer's word on how long our frames seem to take.
 func (m *Meter) CloseLoop(outward wire.Delay) {
 	trip, known := wire.RoundTrip(outward, m.inward)

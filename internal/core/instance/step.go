@@ -45,6 +45,8 @@ type Counters struct {
 	Timeouts uint64 `json:"round_timeouts"`
 	// RoundChanges counts the instances of attestations that left their first round, by a timeout or on a split.
 	RoundChanges uint64 `json:"attestation_round_changes"`
+	// Instances counts the attestations and sync messages for which a committee's ballot did not do.
+	Instances uint64 `json:"head_vote_instances"`
 
 	// Input that was dropped.
 	Malformed    uint64 `json:"frames_malformed"`

@@ -41,7 +41,7 @@ func (c *Committee) checkShape(from, to Member, m Message) error {
 	case Decided:
 		shaped = hasValue && reports == 0
 	}
-	if !shaped || !c.sightingsFit(from, m) || !c.wellFormed(m.Reports, m.Round) {
+	if !shaped || !sightingsFit(len(c.Keys), from, m, !c.Led(m.Round)) || !c.wellFormed(m.Reports, m.Round) {
 		return ErrMalformed
 	}
 	return nil

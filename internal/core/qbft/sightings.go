@@ -21,33 +21,52 @@ type sighted struct {
 
 // sightingsFit reports whether a message has the sightings that its type allows, by different members.
 // A first vote may have its sender's own, a mark must have a proof, and a proposal may have one.
-func (c *Committee) sightingsFit(from Member, m Message) bool {
+func sightingsFit(members int, from Member, m Message, leaderless bool) bool {
 	var signers memberSet
 	for _, s := range m.Sightings {
-		if int(s.Signer) >= len(c.Keys) || signers.has(s.Signer) {
+		if int(s.Signer) >= members || signers.has(s.Signer) {
 			return false
 		}
 		signers.add(s.Signer)
 	}
-	firstVote, proof := m.Type == Prepare && !c.Led(m.Round), signers.size() == c.F()+1
+	firstVote, proof := m.Type == Prepare && leaderless, signers.size() == (members-1)/3+1
 	if m.Marked {
 		return firstVote && proof
 	}
 	return signers == 0 || firstVote && signers == 1<<from || m.Type == Propose && proof
 }
 
-// takeSightings checks and keeps those sightings of a value that its proof still needs.
-func (i *Instance) takeSightings(d Digest, sightings []Sighting) error {
-	for _, s := range sightings {
+// take checks and keeps those sightings that the proof still needs. It stops at a false one.
+func (s *sighted) take(sightings []Sighting, f int, genuine func(Digest, Sighting) bool) (allGenuine bool) {
+	for _, one := range sightings {
 		switch {
-		case i.marker == nil:
-			return ErrMalformed
-		case i.proof(d) != nil || i.sightedOf(d).signers.has(s.Signer):
-		case i.marker.Genuine(d, s):
-			i.keepSighting(d, s)
+		case s.proves(f) || s.signers.has(one.Signer):
+		case genuine(s.digest, one):
+			s.keep(one)
 		default:
-			return ErrSignature
+			return false
 		}
+	}
+	return true
+}
+
+func (s *sighted) keep(one Sighting) {
+	if !s.signers.has(one.Signer) {
+		s.signers.add(one.Signer)
+		s.sightings = append(s.sightings, one)
+	}
+}
+
+func (s *sighted) proves(f int) bool { return len(s.sightings) > f }
+
+// takeSightings keeps a message's sightings of a value.
+func (i *Instance) takeSightings(d Digest, sightings []Sighting) error {
+	switch {
+	case len(sightings) == 0:
+	case i.marker == nil:
+		return ErrMalformed
+	case !i.sightedOf(d).take(sightings, i.committee.F(), i.marker.Genuine):
+		return ErrSignature
 	}
 	return nil
 }
@@ -61,15 +80,8 @@ func (i *Instance) ownSighting(d Digest) []Sighting {
 	if !made {
 		return nil
 	}
-	i.keepSighting(d, own)
+	i.sightedOf(d).keep(own)
 	return []Sighting{own}
-}
-
-func (i *Instance) keepSighting(d Digest, s Sighting) {
-	if kept := i.sightedOf(d); !kept.signers.has(s.Signer) {
-		kept.signers.add(s.Signer)
-		kept.sightings = append(kept.sightings, s)
-	}
 }
 
 // sightedOf returns a value's sightings, made on first use.
@@ -85,7 +97,7 @@ func (i *Instance) sightedOf(d Digest) *sighted {
 // proof returns f+1 sightings of a value, or nil.
 func (i *Instance) proof(d Digest) []Sighting {
 	for _, s := range i.sighted {
-		if s.digest == d && len(s.sightings) > i.committee.F() {
+		if s.digest == d && s.proves(i.committee.F()) {
 			return s.sightings
 		}
 	}

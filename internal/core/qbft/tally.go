@@ -22,6 +22,14 @@ type digestCount struct {
 
 func (c digestCount) votes() int { return c.voters.size() }
 
+// tallyOf returns the votes of some members for one digest.
+func tallyOf(d Digest, voters memberSet) tally {
+	if voters == 0 {
+		return tally{}
+	}
+	return tally{voters, []digestCount{{d, voters}}}
+}
+
 func (t *tally) add(m Member, d Digest) {
 	t.voters.add(m)
 	for i := range t.counts {

@@ -42,8 +42,15 @@ func InstanceOfPartials(b []byte) (id Instance, found bool) {
 	return leadingInstance(b)
 }
 
-// InstanceOfVote is InstanceOfPartials for a message of consensus, too.
+// InstanceOfVote is InstanceOfPartials for a message of consensus, too. For Votes, it has only the slot and the kind.
 func InstanceOfVote(b []byte) (id Instance, found bool) {
+	if is[*Votes](b) {
+		c := coder{reading: true, bytes: b[1:]}
+		c.moment(new(time.Time))
+		number(&c, &id.Slot)
+		number(&c, &id.Kind)
+		return id, c.err == nil
+	}
 	if is[*Consensus](b) {
 		return leadingInstance(b)
 	}

@@ -48,6 +48,10 @@ import (
 //   - 25, marked first vote: as 27.
 //   - 26, second or waiver: as 1, with the type 6 or 7.
 //   - 27, first vote or proposal with sightings: as 1; list of a signer's place and a signature (64).
+//   - 28, first votes, only to a peer that has announced it: the slot; the kind of duty; the value as a blob; the delay of
+//     the receiver's latest frame; list of a committee's id (8), whether the vote is marked (0 or 1), and a list of
+//     sightings. A sighting is the signer's place, and either 0 and a signature (64), or n for the frame's nth signature.
+//     No committee comes twice. Each vote stands for a frame 25 or 27.
 //   - 40, coin shares, under Izar: instance; the signing root (32); list of a validator index, a leaf and a share (20).
 //     With an empty list, it is a sign of life as a proposal begins.
 //   - 41, leanXMSS partials: instance; the message as a blob; list of a validator index, the leaf, the signing root (32),
@@ -69,7 +73,7 @@ const (
 	MaxItems = 256
 )
 
-// Frame is a *Consensus, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer,
+// Frame is a *Consensus, *Votes, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer,
 // *Coins, *LeafPartials, a *LeafRequest, a *LeafWord or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
@@ -155,6 +159,8 @@ func blank(tag byte) Frame {
 		return &Consensus{Message: qbft.Message{Marked: true}}
 	case tagSighted:
 		return &Consensus{Message: qbft.Message{Sightings: []qbft.Sighting{}}}
+	case TagVotes:
+		return new(Votes)
 	case tagPartials:
 		return new(Partials)
 	case tagReportRequest:

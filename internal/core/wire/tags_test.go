@@ -29,6 +29,7 @@ var pins = map[byte]string{
 	25: "627c0ffe9e6fc50c",
 	26: "ddac2c1794bd22c9",
 	27: "6f7db778cbe4021a",
+	28: "83c570fa594b84ca",
 	40: "3888854d319dc3cf",
 	41: "ca0affb3b68deb7f",
 	42: "9692b81213c6c779",
@@ -60,6 +61,7 @@ func pinned() []wire.Frame {
 		vote(qbft.Prepare, true, sighting),
 		vote(qbft.Second, false),
 		vote(qbft.Prepare, false, sighting),
+		votes(),
 		&wire.Coins{Instance: proposal, Root: duty.Root{4}, Shares: []wire.CoinShare{{Validator: 5, Leaf: 6, Share: [20]byte{7}}}},
 		&wire.LeafPartials{Instance: instance(duty.KindAttestation), Message: attestation, Partials: []wire.LeafPartial{
 			{Validator: 5, Leaf: 6, Root: duty.Root{7}, Randomizer: [20]byte{8}, Share: []byte{9}},

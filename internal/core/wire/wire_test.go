@@ -65,6 +65,7 @@ func samples() []wire.Frame {
 	return []wire.Frame{
 		&wire.Consensus{Instance: instance(duty.KindProposal), Message: qbft.Message{Type: qbft.Commit, Round: 1, Digest: qbft.Digest{31: 1}}},
 		consensus(3, 2, attestation.Bytes()),
+		votes(),
 		partials(attestation, 2),
 		partials(duty.Header{Slot: 70, Proposer: 5, BodyRoot: duty.Root{3}}, 1),
 		partials(duty.RandaoReveal{Epoch: 2}, 1),

@@ -172,7 +172,7 @@ func (a *adversary) stepHonestly(now engine.Instant, event engine.Event) []engin
 // The engine receives no votes or partials, and none of its frames are sent.
 func (a *adversary) stepMuted(now engine.Instant, event engine.Event, frame wire.Frame) {
 	switch frame.(type) {
-	case *wire.Consensus, *wire.Partials, *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Padding, *wire.Shortfall, *wire.Offer,
+	case *wire.Consensus, *wire.Votes, *wire.Partials, *wire.Piece, *wire.Receipt, *wire.GoAhead, *wire.Padding, *wire.Shortfall, *wire.Offer,
 		*wire.Coins, *wire.LeafPartials:
 		event = engine.Tick{}
 	}
@@ -248,6 +248,11 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 	case *wire.Consensus:
 		a.noteDelays(r.From, frame)
 		a.onConsensus(r.From, frame)
+	case *wire.Votes:
+		for vote := range frame.Each() {
+			a.onConsensus(r.From, vote)
+			a.record(r, vote)
+		}
 	case *wire.Partials:
 		a.onPartials(r.From, frame)
 	case *wire.Coins:
@@ -261,10 +266,15 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 	case wire.PlanFrame:
 		a.falsifyHistory(r.From, frame)
 	}
+	a.record(r, frame)
+	return frame
+}
+
+// record keeps an honest member's frame, to be replayed or mangled.
+func (a *adversary) record(r engine.Received, frame wire.Frame) {
 	if a.lies.has(replay|garbage|mixed) && !a.inGang(r.From) && len(r.Frame) <= wire.SmallFrame {
 		a.recorded = keepLast(a.recorded, frame, framesRecorded)
 	}
-	return frame
 }
 
 // validator returns the generation that is in force, or else the newest: the adversary ignores signing limits.

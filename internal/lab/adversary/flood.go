@@ -35,7 +35,7 @@ func (a *adversary) floodIfDue() {
 		now, early, late, far := a.slot, a.slot+1, max(a.slot, 1)-1, duty.Slot(a.random.Uint32())
 		p := a.decoy(now)
 		vote := p.roundChange(qbft.Round(2+a.random.IntN(int(qbft.MaxRound)-1)), nil)
-		frames := []wire.Frame{&wire.ReportRequest{}, &wire.ConfirmationRequest{Plans: make([]wire.ValidatorPlan, 1)}}
+		frames := []wire.Frame{a.floodOfVotes(p), &wire.ReportRequest{}, &wire.ConfirmationRequest{Plans: make([]wire.ValidatorPlan, 1)}}
 		for _, s := range []duty.Slot{now, early, late, far} {
 			frames = append(frames, &wire.Consensus{Instance: wire.Instance{Committee: p.id.Committee, Slot: s, Kind: p.id.Kind, Part: p.id.Part}, Message: vote})
 		}

@@ -162,7 +162,7 @@ func (a *adversary) sayAt(l lies, at time.Time, p *plot, to []qbft.Member, m qbf
 		}
 		m = qbft.Message{Type: m.Type, Round: m.Round}
 	}
-	a.send(l, at, p, to, p.frame(m))
+	a.send(l, at, p, a.sayFirstVote(l, at, p, to, m), p.frame(m))
 }
 
 // sendPartials sends to those of the addressees that collect. Under Izar it sends leanXMSS partials for the same validators.

@@ -46,6 +46,8 @@ func (a *adversary) transplant(p *plot) wire.Frame {
 			return &wire.Partials{Instance: p.id, Message: p.decided, Signatures: old.Signatures}
 		}
 		return old
+	case *wire.Votes:
+		return a.transplantVotes(p, old)
 	case *wire.Consensus:
 		m := old.Message
 		switch way := a.random.IntN(5); {

@@ -190,6 +190,11 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 		return
 	}
 	n.sent = append(n.sent, sentFrame{n.now, p.node.id, to, encoded, frame})
+	if votes, shared := frame.(*wire.Votes); shared {
+		for vote := range votes.Each() {
+			n.sent = append(n.sent, sentFrame{n.now, p.node.id, to, encoded, vote})
+		}
+	}
 	n.after(hop, func() { n.nodes[to-1].driver.Receive(p.node.id, encoded) })
 }
 

@@ -52,7 +52,7 @@ func drawWeather(random *rand.Rand) weather {
 func (m *machine) send(out engine.Send, frame wire.Frame) {
 	w, to := &m.weather, m.machineOf(out.To)
 	loss := w.Loss[0]
-	if vote, ok := frame.(*wire.Consensus); ok && m.consensusOff {
+	if vote, ok := voteIn(frame); ok && m.consensusOff {
 		return
 	} else if ok && vote.Marked {
 		loss = w.Loss[qbft.Commit] // whose place a mark takes
@@ -73,6 +73,17 @@ func (m *machine) send(out engine.Send, frame wire.Frame) {
 	if m.chance(w.Duplication) {
 		carry()
 	}
+}
+
+// voteIn returns a frame's message of consensus. Of votes in several committees, it returns the first.
+func voteIn(frame wire.Frame) (vote *wire.Consensus, found bool) {
+	if votes, shared := frame.(*wire.Votes); shared {
+		for first := range votes.Each() {
+			return first, true
+		}
+	}
+	vote, found = frame.(*wire.Consensus)
+	return vote, found
 }
 
 // cutOff reports whether this end's faults stop its traffic with a peer in one direction.

@@ -363,6 +363,12 @@ func describeFrame(encoded []byte) string {
 		types := []string{"malformed", "propose", "prepare", "commit", "round change", "decided", "malformed"}
 		return fmt.Sprintf("%x slot %d %v: %s %x, round %d, reports %s",
 			f.Instance.Committee[:2], f.Instance.Slot, f.Instance.Kind, types[min(int(f.Type), len(types)-1)], f.Digest[:4], f.Round, describeReports(f.Reports))
+	case *wire.Votes:
+		text := fmt.Sprintf("slot %d %v: prepare %.4x in", f.Slot, f.Kind, qbft.DigestOf(f.Value))
+		for _, v := range f.Votes {
+			text += fmt.Sprintf(" %x (marked: %v)", v.Committee[:2], v.Marked)
+		}
+		return text
 	case *wire.Partials:
 		return fmt.Sprintf("%x: %d partials on %v", f.Instance.Committee[:2], len(f.Signatures), described{f.Message})
 	case *wire.LeafPartials:

@@ -18,6 +18,7 @@ type script struct {
 	weather      weather
 	handover     *handover       // nil if there is none
 	consensusOff bool            // members sign whatever they are shown
+	mixedFleet   bool            // the even operators have announced no frame, as v0.3.1
 	lostBlocks   []time.Duration // the starts of the slots in which our own block never becomes the head
 	diskFailures float64         // share of the operations that fail on a full disk
 }
@@ -77,6 +78,7 @@ type scriptWriter struct {
 
 func drawScript(seed uint64) *script {
 	a := &scriptWriter{script: new(script), Rand: rand.New(scenario.Stream(seed, "script"))}
+	a.mixedFleet = seed%3 == 0
 	a.plan = must(a.drawScenario(seed).Plan())
 	a.sets, a.nodes = operatorSets(a.plan), drawNodes(a.plan)
 	for _, f := range a.plan.Faults {

@@ -1,0 +1,129 @@
+package agreement
+
+import (
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// This file gives a HeadVote's steps to its ballot, for as long as that can take them. Only then does the committee get
+// an instance of QBFT here, with its timers. The other members cannot tell, and need not do the same.
+
+// onBallot reports whether the ballot still has the vote. An undecided one ends once a mark is no longer timely,
+// which is before any member votes for an older head.
+func (v *HeadVote) onBallot() bool {
+	if v.Consensus == nil && v.ballot.Decision() == nil && !v.Timely() {
+		v.leaveBallot()
+	}
+	return v.Consensus == nil
+}
+
+func (v *HeadVote) leaveBallot() {
+	v.Counters.Instances++
+	v.Voters = Voters(v.cluster, v.ID)
+	v.Consensus = v.ballot.Continue(v.Voters, v.identity, v, v)
+	v.startTimer(nil)
+	v.leaderless.See(v.View)
+	if v.own != nil {
+		v.leaderless.Offer(v.own)
+	} else {
+		v.Relay(v.Consensus.Resume())
+	}
+}
+
+// took ends a step of the ballot, and reports whether the ballot has taken it.
+func (v *HeadVote) took(cast, fits bool) bool {
+	if cast {
+		v.mailer.post(v)
+	}
+	if !fits {
+		v.leaveBallot()
+	}
+	return fits
+}
+
+// See implements Rules.
+func (v *HeadVote) See(view duty.View) {
+	if v.Consensus != nil {
+		v.leaderless.See(view)
+	} else if view != v.View {
+		v.View = view
+		v.took(false, v.ballot.Rejudge())
+	}
+}
+
+// Offer implements Rules.
+func (v *HeadVote) Offer(own duty.Value) {
+	if v.own != nil {
+		return
+	}
+	if !v.onBallot() || !v.took(v.ballot.Offer(own.Bytes())) {
+		v.leaderless.Offer(own)
+	}
+	v.own = own
+}
+
+// Receive implements Rules.
+func (v *HeadVote) Receive(from cluster.OperatorID, m qbft.Message, _ time.Time) {
+	if !v.onBallot() || !v.took(v.ballot.Receive(v.memberOf(from), m)) {
+		v.Deliver(from, m)
+	}
+}
+
+// Resume implements Rules.
+func (v *HeadVote) Resume() {
+	if !v.onBallot() {
+		v.leaderless.Resume()
+	} else if v.ballot.Decision() == nil {
+		v.WakeAt(v.timelyUntil())
+	}
+}
+
+// KeepTime implements Rules.
+func (v *HeadVote) KeepTime() {
+	if v.Consensus != nil {
+		v.leaderless.KeepTime()
+	}
+}
+
+// Decision implements Rules.
+func (v *HeadVote) Decision() duty.Value {
+	if v.Consensus != nil {
+		return v.leaderless.Decision()
+	}
+	return v.ValueOf(v.ballot.Decision())
+}
+
+// LastVote implements Rules.
+func (v *HeadVote) LastVote() duty.Value {
+	if v.Consensus != nil {
+		return v.leaderless.LastVote()
+	}
+	return v.ValueOf(v.ballot.LastVote())
+}
+
+// Settled implements Rules.
+func (v *HeadVote) Settled() bool {
+	if v.Consensus != nil {
+		return v.leaderless.Settled()
+	}
+	return v.ballot.Decision() != nil
+}
+
+// Round implements Rules.
+func (v *HeadVote) Round() qbft.Round {
+	if v.Consensus != nil {
+		return v.leaderless.Round()
+	}
+	return 1
+}
+
+// Concurs reports whether a member's first vote is for the decided head. Any other lies, lags, or may be dead.
+func (v *HeadVote) Concurs(id cluster.OperatorID) bool {
+	if v.Consensus != nil {
+		return v.Consensus.Concurs(v.memberOf(id))
+	}
+	return v.ballot.Concurs(v.memberOf(id))
+}

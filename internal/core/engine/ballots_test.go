@@ -1,0 +1,113 @@
+package engine_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/core/qbft"
+	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// overlapping returns six operators whose validators all attest in one slot. Members 1 and 2 sit in each committee.
+func overlapping(t *testing.T, s duty.Slot) *network {
+	n := newNetworkOf(t, 6, [][]uint32{{1, 2, 3, 4}, {1, 2, 5, 6}, {1, 2, 3, 5}}).withChain()
+	update := engine.Duties{Kind: duty.KindAttestation, Epoch: chain.EpochOf(s)}
+	for v := range duty.ValidatorIndex(3) {
+		update.Duties = append(update.Duties, duty.Duty{Kind: update.Kind, Slot: s, Validator: v})
+	}
+	for id := range n.members {
+		n.post(id, update)
+	}
+	n.runTo(s, -step)
+	return n
+}
+
+func (n *network) instances() (sum uint64) {
+	for _, m := range n.members {
+		sum += m.State().Counters.Instances
+	}
+	return sum
+}
+
+func TestAPeerGetsOneFrameForTheVotesOfAllCommitteesAndNoneNeedsAnInstance(t *testing.T) {
+	t.Parallel()
+	const s = firstSlot + slotsPerEpoch + 2
+	n := overlapping(t, s)
+	before, frames, votes := n.instances(), 0, 0
+	n.watch = func(from, to cluster.OperatorID, f wire.Frame) {
+		if _, plain := f.(*wire.Consensus); plain {
+			t.Errorf("member %d sent %+v", from, f)
+		} else if shared, ok := f.(*wire.Votes); ok && from == 1 && to == 2 {
+			frames, votes = frames+1, votes+len(shared.Votes)
+		}
+	}
+	n.runTo(s+1, -step)
+	if frames != 2 || votes != 6 || n.instances() != before {
+		t.Errorf("%d frames had %d votes, with %d instances", frames, votes, n.instances()-before)
+	}
+	n.expectSigned(map[duty.ValidatorIndex]duty.Root{0: blockOf(s), 1: blockOf(s), 2: blockOf(s)}, s)
+}
+
+func TestAMemberOfV031GetsAFrameForEachVoteAndCountsInTheQuorum(t *testing.T) {
+	t.Parallel()
+	const s = firstSlot + slotsPerEpoch + 2
+	n := overlapping(t, s)
+	n.earlier = 2
+	n.kill(4)
+	n.kill(6)
+	n.watch = func(from, to cluster.OperatorID, f wire.Frame) {
+		if _, shared := f.(*wire.Votes); shared && to == n.earlier {
+			t.Errorf("member %d sent it the shared frame", from)
+		}
+	}
+	n.runTo(s, step)
+	n.expectSigned(map[duty.ValidatorIndex]duty.Root{0: blockOf(s), 1: blockOf(s), 2: blockOf(s)}, s)
+}
+
+// Only members 1 and 3 have the block, so the second committee has no proof of it. Its member 6 is dead.
+func TestAMemberMarksInOneCommitteeAndVotesForTheOlderHeadInAnother(t *testing.T) {
+	t.Parallel()
+	const s = firstSlot + slotsPerEpoch + 2
+	n := overlapping(t, s)
+	n.kill(6)
+	for id, m := range n.members {
+		m.headless = id != 1 && id != 3
+	}
+	n.runTo(s+1, -step)
+	n.expectSigned(map[duty.ValidatorIndex]duty.Root{0: blockOf(s), 1: blockOf(s - 1), 2: blockOf(s)}, s)
+}
+
+// Member 3 hears no first vote at all, so only its round changes can tell it what the others' ballots have decided.
+func TestMembersThatHaveDecidedOnTheirBallotsTellALaggard(t *testing.T) {
+	t.Parallel()
+	const s = firstSlot + 2
+	n := newChainNetwork(t, 4)
+	n.runTo(s, -step)
+	n.tamper = func(_, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		if m, votes := f.(*wire.Consensus); votes && to == 3 && m.Type != qbft.Decided {
+			return nil
+		}
+		return f
+	}
+	n.runTo(s, 4*time.Second-step)
+	if !n.members[3].released[s] {
+		t.Error("member 3 has not signed")
+	}
+}
+
+func (n *network) expectSigned(heads map[duty.ValidatorIndex]duty.Root, s duty.Slot) {
+	n.t.Helper()
+	for v, want := range heads {
+		if got := n.heads[turn{s, v}]; got != want {
+			n.t.Errorf("validator %d signed the head %v, want %v", v, got, want)
+		}
+	}
+}
+
+type turn struct {
+	slot      duty.Slot
+	validator duty.ValidatorIndex
+}

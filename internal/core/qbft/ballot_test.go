@@ -1,0 +1,161 @@
+package qbft_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/core/qbft"
+)
+
+// balloter is a member that keeps to its ballot for as long as it can, as package agreement has it do.
+type balloter struct {
+	*actor // its Instance is nil until the ballot has ended
+	marker *marker
+	ballot qbft.Ballot
+	input  []byte
+}
+
+func (c *cast) balloter(self qbft.Member) *balloter {
+	b := &balloter{actor: c.actor(self), marker: &marker{self: self}}
+	b.Instance, b.marks = nil, true
+	b.ballot = qbft.NewBallot(len(c.Keys), self, struct {
+		*judge
+		*marker
+	}{b.judge, b.marker})
+	return b
+}
+
+func (b *balloter) leaves() *actor {
+	if b.Instance == nil {
+		b.Instance = b.ballot.Continue(b.cast.Committee, b.cast.secrets[b.self], b.judge, b.marker)
+		b.said = append(b.said, b.Offer(b.input)...)
+	}
+	return b.actor
+}
+
+func (b *balloter) took(cast, fits bool) bool {
+	if cast {
+		b.said = append(b.said, qbft.Outgoing{To: qbft.Everyone, Message: b.ballot.Vote()})
+	}
+	return fits
+}
+
+func (b *balloter) offers(value string) *balloter {
+	if b.Instance != nil || !b.took(b.ballot.Offer([]byte(value))) {
+		b.leaves().offers(value)
+	}
+	b.input = []byte(value)
+	return b
+}
+
+func (b *balloter) hears(letters ...letter) *balloter {
+	for _, l := range letters {
+		if b.Instance != nil || !b.took(b.ballot.Receive(l.from, l.Message)) {
+			out, _ := b.leaves().Receive(l.from, l.Message)
+			b.said = append(b.said, out...)
+		}
+	}
+	return b
+}
+
+func TestABallotDecidesOnMarksWithNoInstance(t *testing.T) {
+	c := newCast(t, 4).leaderless()
+	b := c.balloter(0).offers("a")
+	b.says("PREPARE(1, a)")
+	b.hears(c.sighted(1, "a")).says("MARKED(1, a)")
+	b.hears(c.marks("a", 1)...).hears(c.marks("a", 1)...).hears(c.commits(1, "a", 2)...)
+	if b.ballot.Decision() != nil {
+		t.Fatal("two marks have decided")
+	}
+	if b.hears(c.marks("a", 3)...).says(); b.Instance != nil || string(b.ballot.Decision()) != "a" {
+		t.Fatalf("it has an instance: %v, and has decided %q", b.Instance != nil, b.ballot.Decision())
+	}
+}
+
+func TestAnInstanceKeepsTheMarkAndTheDecisionOfItsBallot(t *testing.T) {
+	c := newCast(t, 4).leaderless()
+	marked := func() *balloter {
+		b := c.balloter(0).hears(c.sighted(1, "a")).offers("a")
+		b.says("MARKED(1, a)")
+		return b
+	}
+	other := c.proposal(2, "b", c.roundChanges(2, 1, 2, 3)...)
+	if marked().hears(other).LastVote()[0] != 'a' {
+		t.Error("it has voted against its mark")
+	}
+	decided := marked().hears(c.marks("a", 1, 2)...)
+	decided.judge.verdicts["a"] = qbft.Invalid
+	decided.hears(c.marks("c", 3)...).says().decides("a") // and it has not waived
+}
+
+// drawLetter draws mostly what a ballot takes, and otherwise anything that a liar could send in its place.
+func drawLetter(random *rand.Rand, c *cast) letter {
+	from, value := qbft.Member(1+random.IntN(len(c.Keys)-1)), "a"
+	if random.IntN(25) == 0 {
+		value = vocabulary[random.IntN(len(vocabulary))]
+	}
+	l := c.sighted(from, value)
+	if random.IntN(2) == 0 {
+		l = c.marks(value, from)[0]
+	}
+	switch random.IntN(60) {
+	case 0:
+		l.Sightings = nil
+	case 1:
+		l.Sightings[len(l.Sightings)-1].Signature[0]++
+	case 2:
+		l.Marked = !l.Marked
+	case 3:
+		l.Digest[0]++
+	case 4:
+		l.Sightings[0].Signer = qbft.Member(random.IntN(len(c.Keys) + 1))
+	case 5:
+		l.Type = qbft.Type(random.IntN(9))
+	case 6:
+		l = c.addressed(0, c.unprepared(from, 2, value))
+	case 7:
+		l = c.proposal(2, "b", c.roundChanges(2, firstMembers(len(c.Keys))[1:]...)...)
+	case 8, 9, 10, 11:
+		l = c.commits(1, value, from)[0]
+	}
+	return l
+}
+
+// So all that model/marks and this package's other tests show of an instance holds of a member that begins on a ballot.
+func TestAMemberSaysAndDecidesTheSameWithABallotAsWithAnInstanceAlone(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	casts, onBallots := []*cast{newCast(t, 4).leaderless(), newCast(t, 7).leaderless()}, 0
+	for run := range 1500 {
+		c := casts[run%2]
+		alone, b := c.marking(0, marker{}), c.balloter(0)
+		if random.IntN(4) == 0 {
+			alone.judge.verdicts["a"], b.judge.verdicts["a"] = qbft.Hearsay, qbft.Hearsay
+		}
+		steps, offerAt := 1+random.IntN(4*len(c.Keys)), random.IntN(2*len(c.Keys))
+		for step := range steps {
+			if step == offerAt {
+				own := []string{"a", "a", "a", "b", "c"}[random.IntN(5)]
+				alone.offers(own)
+				b.offers(own)
+			}
+			l := drawLetter(random, c)
+			out, _ := alone.Receive(l.from, l.Message)
+			alone.said = append(alone.said, out...)
+			if b.hears(l); b.Instance == nil && !slices.Equal(b.ballot.Decision(), alone.Decision()) {
+				t.Fatalf("run %d: the ballot has decided %q, and the instance %q", run, b.ballot.Decision(), alone.Decision())
+			}
+		}
+		if b.Instance == nil && b.ballot.Decision() != nil {
+			onBallots++
+		}
+		got, want := b.leaves().timesOut(), alone.timesOut()
+		if fmt.Sprint(got.said) != fmt.Sprint(want.said) || !slices.Equal(got.Decision(), want.Decision()) {
+			t.Fatalf("run %d: it has said\n%v, and alone\n%v", run, got.said, want.said)
+		}
+	}
+	if onBallots < 100 {
+		t.Errorf("only %d runs were decided on a ballot", onBallots)
+	}
+}
