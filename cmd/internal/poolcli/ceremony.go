@@ -31,7 +31,7 @@ It abandons a ceremony that has made no progress in 20 tries, or for a day.`,
 		Example: "  splitkey pool izar create 0x8f3a... --guardian guardian.key",
 	}
 	keys := validatorArgs(cmd)
-	planned, capEther := plannedFlag(cmd), capFlag(cmd)
+	planned, wanted := plannedFlag(cmd), izarFlags(cmd)
 	o.draftFlags(cmd)
 	var options coordinator.CeremonyOptions
 	cmd.Flags().Uint32Var(&options.Leaves, "leaves", mandate.UsualLeaves,
@@ -48,7 +48,7 @@ It abandons a ceremony that has made no progress in 20 tries, or for a day.`,
 			return p.reportIzarKeys(p.MakeIzarKeys(ctx, keys, options))
 		}
 		if *planned {
-			return o.withKeylessTargets(cmd, *capEther, create)
+			return o.withKeylessTargets(cmd, wanted, create)
 		}
 		return o.withNamedOrAll(cmd, *keys, create)
 	}

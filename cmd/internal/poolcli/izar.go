@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/pool/input"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
@@ -24,19 +25,26 @@ func izarCommand(o *poolOptions) *cobra.Command {
 		izarPlanCommand(o), izarCreateCommand(o), izarAbandonCommand(o), izarRegisterCommand(o), izarCheckCommand(o))
 }
 
-func capFlag(cmd *cobra.Command) *uint16 {
-	ether := cmd.Flags().Uint16("cap", requests.MostCap, "the most that one validator is to stake under Izar, in ETH; give each command the same")
+// izarTerms are what a person says of a plan for Izar.
+type izarTerms struct {
+	capEther uint16
+	outside  *outsideLists
+}
+
+func izarFlags(cmd *cobra.Command) *izarTerms {
+	terms := &izarTerms{outside: outsideFlags(cmd)}
+	cmd.Flags().Uint16Var(&terms.capEther, "cap", requests.MostCap, "the most that one validator is to stake under Izar, in ETH; give each command the same")
 	cli.Check(cmd, "cap", func() error {
-		if *ether < requests.LeastCap || *ether > requests.MostCap {
+		if terms.capEther < requests.LeastCap || terms.capEther > requests.MostCap {
 			return fmt.Errorf("the chain takes a cap of %d to %d ETH", requests.LeastCap, requests.MostCap)
 		}
 		return nil
 	})
-	return ether
+	return terms
 }
 
 // readStakes reads the log, what the members hold of the leanXMSS keys, and what the chain has of each validator.
-func (p openPool) readStakes(ctx context.Context) (*requests.Chain, error) {
+func (p openPool) readStakes(ctx context.Context, outside []input.Listed) (*requests.Chain, error) {
 	if err := p.ReadLog(ctx); err != nil {
 		return nil, err
 	}
@@ -49,7 +57,7 @@ func (p openPool) readStakes(ctx context.Context) (*requests.Chain, error) {
 	}
 	p.Progress("reading the chain's state", 0, len(validators))
 	read := func() (*requests.Chain, error) {
-		chain, err := requests.Read(ctx, p.node, validators)
+		chain, err := requests.Read(ctx, p.node, validators, outside...)
 		if err == nil {
 			_, chain.Public = p.Definition().Network.Known()
 		}
@@ -73,14 +81,19 @@ func (p openPool) readStakes(ctx context.Context) (*requests.Chain, error) {
 	return chain, nil
 }
 
-func (p openPool) readBeforeIzar(ctx context.Context) (*requests.Chain, error) {
-	chain, err := p.readStakes(ctx)
+func (p openPool) readBeforeIzar(ctx context.Context, terms *izarTerms) (*requests.Chain, error) {
+	saved, err := requests.LoadOutside(p.dir)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := p.readStakes(ctx, append(saved, terms.outside.listed...))
 	if err != nil {
 		return nil, err
 	}
 	if chain.Epoch >= chain.Izar {
 		return nil, fmt.Errorf("the Izar fork came in epoch %d, and registration is over: `splitkey pool status` shows what it has left", chain.Izar)
 	}
+	p.sayOutside(chain)
 	return chain, cmp.Or(chain.CheckCustomers(), p.readRegistrations(ctx, chain))
 }
 
@@ -92,9 +105,9 @@ func (p openPool) readRegistrations(ctx context.Context, chain *requests.Chain) 
 }
 
 // beforeIzar is withPool for work on the chain's stakes and registrations.
-func (o *poolOptions) beforeIzar(cmd *cobra.Command, work func(context.Context, openPool, *requests.Chain) error) error {
+func (o *poolOptions) beforeIzar(cmd *cobra.Command, terms *izarTerms, work func(context.Context, openPool, *requests.Chain) error) error {
 	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-		chain, err := p.readBeforeIzar(ctx)
+		chain, err := p.readBeforeIzar(ctx, terms)
 		if err != nil {
 			return err
 		}
@@ -123,17 +136,20 @@ type shownPlan struct {
 	Targets    []plannedTarget     `json:"targets"`
 	Unplaced   []unplacedValidator `json:"unplaced"`
 	NotOnChain int                 `json:"not_on_chain"`
+	Outside    int                 `json:"outside"` // sources that another program runs
 	// Contracts are the withdrawal addresses for which no wallet can send a transaction.
 	Contracts []duty.Address  `json:"contract_addresses"`
 	Queue     *requests.Queue `json:"queue"`
 }
 
 func showPlan(chain *requests.Chain, plan *requests.Plan, contracts []duty.Address) shownPlan {
-	shown := shownPlan{[]plannedTarget{}, []unplacedValidator{}, chain.Unknown, contracts, chain.Queue(0)}
+	shown := shownPlan{[]plannedTarget{}, []unplacedValidator{}, chain.Unknown + len(chain.Unlisted), 0, contracts, chain.Queue(0)}
 	for _, t := range plan.Targets {
 		sources := make([]duty.ValidatorIndex, len(t.Sources))
 		for i, source := range t.Sources {
-			sources[i] = source.Index
+			if sources[i] = source.Index; source.IsOutside {
+				shown.Outside++
+			}
 		}
 		slices.Sort(sources)
 		shown.Targets = append(shown.Targets,
@@ -152,10 +168,11 @@ func izarPlanCommand(o *poolOptions) *cobra.Command {
 		Long: `Each key takes hours or days to make, so the plan has as few as the cap allows, spread over the operators.
 A validator is only ever consolidated into one with the same withdrawal address. That happens at the fork: until then
 every validator must keep running. The plan follows from the chain and this folder's keys, and changes nothing.
-It names each withdrawal address that is a contract. Only that contract can register its validators.`,
+It names each withdrawal address that is a contract. Only that contract can register its validators.
+` + aboutOutsideAtIzar,
 		Args: cobra.NoArgs,
 	}
-	capEther := capFlag(cmd)
+	wanted := izarFlags(cmd)
 	// Lets a contract's owner begin before the other addresses do. Off, since a plan changes nothing, and `register` writes
 	// the same calls. Turn it on to hand them over. It gains nothing that could be measured: journal/decisions/izar-queue.md.
 	exports := cmd.Flags().Bool("export-calls", false, "also write the plain calls of each withdrawal address that is a contract, as \"register\" would")
@@ -165,33 +182,33 @@ It names each withdrawal address that is a contract. Only that contract can regi
 	cmd.MarkFlagsMutuallyExclusive("export-calls", "read-only")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.onlyReads = !*exports
-		return o.beforeIzar(cmd, func(ctx context.Context, p openPool, chain *requests.Chain) error {
-			plan := chain.Plan(*capEther)
+		return o.beforeIzar(cmd, wanted, func(ctx context.Context, p openPool, chain *requests.Chain) error {
+			plan := chain.Plan(wanted.capEther)
 			contracts, err := plan.ContractAddresses(ctx, p.Execution)
 			if err != nil {
 				return err
 			}
 			if *exports {
-				if err := p.exportCalls(ctx, chain, plan, contracts, *terms); err != nil {
+				if err := p.exportCalls(ctx, chain, plan, contracts, wanted, *terms); err != nil {
 					return err
 				}
 			}
-			cli.Show(cmd, showPlan(chain, plan, contracts), func(_ *cobra.Command, shown shownPlan) { p.printIzarPlan(chain, shown, *capEther) })
+			cli.Show(cmd, showPlan(chain, plan, contracts), func(_ *cobra.Command, shown shownPlan) { p.printIzarPlan(chain, shown, wanted) })
 			return checkPlaced(plan)
 		})
 	}
 	return cmd
 }
 
-// izarStep returns a command to name as the next step.
-func izarStep(words string, capEther uint16) string {
-	if capEther != requests.MostCap {
-		words += fmt.Sprint(" --cap ", capEther)
+// step returns a command to name as the next step.
+func (t *izarTerms) step(words string) string {
+	if t.capEther != requests.MostCap {
+		words += fmt.Sprint(" --cap ", t.capEther)
 	}
-	return "`splitkey pool izar " + words + "`"
+	return "`splitkey pool izar " + words + t.outside.flags() + "`"
 }
 
-func (p openPool) printIzarPlan(chain *requests.Chain, plan shownPlan, capEther uint16) {
+func (p openPool) printIzarPlan(chain *requests.Chain, plan shownPlan, wanted *izarTerms) {
 	names, rows := p.names(), []string{"TARGET\tKEY\tETH\tSOURCES\tMEMBERS"}
 	var sources, keyless, unwritten int
 	for i, t := range plan.Targets {
@@ -209,6 +226,9 @@ func (p openPool) printIzarPlan(chain *requests.Chain, plan shownPlan, capEther 
 		cli.Say(p.cmd, "and %d more; --json lists all.", more)
 	}
 	cli.Say(p.cmd, "The plan has %s, and %s.", cli.Counted(len(plan.Targets), "target"), cli.Counted(sources, "source"))
+	if plan.Outside > 0 {
+		cli.Say(p.cmd, "Another program runs %d of those sources, and must do so until the fork.", plan.Outside)
+	}
 	for _, address := range plan.Contracts {
 		cli.Say(p.cmd, "The withdrawal address %v is a CONTRACT. Ask its owner now whether it can call %v, as a Safe can; "+
 			"if not, Izar exits its validators. --export-calls writes those calls.", address, request.Registrations)
@@ -218,11 +238,11 @@ func (p openPool) printIzarPlan(chain *requests.Chain, plan shownPlan, capEther 
 	switch {
 	case plan.Queue.State == requests.Closed:
 	case keyless > 0:
-		cli.Say(p.cmd, "Next: %s makes %s.", izarStep("create --planned", capEther), cli.Counted(keyless, "key"))
+		cli.Say(p.cmd, "Next: %s makes %s.", wanted.step("create --planned"), cli.Counted(keyless, "key"))
 	case unwritten > 0:
-		cli.Say(p.cmd, "Next: %s writes %s.", izarStep("register", capEther), cli.Counted(unwritten, "transaction"))
+		cli.Say(p.cmd, "Next: %s writes %s.", wanted.step("register"), cli.Counted(unwritten, "transaction"))
 	case len(plan.Targets) > 0:
-		cli.Say(p.cmd, "The chain or its queue has all of that. %s says whether it is final.", izarStep("check", capEther))
+		cli.Say(p.cmd, "The chain or its queue has all of that. %s says whether it is final.", wanted.step("check"))
 	}
 }
 
@@ -255,6 +275,8 @@ func plannedFlag(cmd *cobra.Command) *bool {
 		switch others := len(args) > 0 || cmd.Flags().Changed("all"); {
 		case *planned == others:
 			return errors.New("give either --planned, or the validators' public keys, or --all")
+		case others && cmd.Flags().Changed("outside"):
+			return errors.New("--outside changes only the plan, so it needs --planned")
 		case *planned:
 			return nil
 		}
@@ -264,10 +286,13 @@ func plannedFlag(cmd *cobra.Command) *bool {
 }
 
 func (o *poolOptions) withKeylessTargets(
-	cmd *cobra.Command, capEther uint16, work func(context.Context, openPool, []tbls.PublicKey) error,
+	cmd *cobra.Command, wanted *izarTerms, work func(context.Context, openPool, []tbls.PublicKey) error,
 ) error {
-	return o.beforeIzar(cmd, func(ctx context.Context, p openPool, chain *requests.Chain) (err error) {
-		plan := chain.Plan(capEther)
+	return o.beforeIzar(cmd, wanted, func(ctx context.Context, p openPool, chain *requests.Chain) (err error) {
+		if err := p.keepOutside(chain, wanted.outside); err != nil {
+			return err
+		}
+		plan := chain.Plan(wanted.capEther)
 		if keys := plan.Keyless(); len(keys) > 0 {
 			err = work(ctx, p, keys)
 		} else {

@@ -17,23 +17,24 @@ func izarCheckCommand(o *poolOptions) *cobra.Command {
 		Short: "Hold each registration on the chain against the pool's certificates, and say what Izar would do now",
 		Long: `It compares each key, VRF root and cap, and each source's withdrawal address with its target's.
 It fails unless every registration is right and final, no request is queued, and three members have a backup of each key.
-It reads the contract's queue, and the node's whole state: some hundreds of MB on mainnet.`,
+It reads the contract's queue, and the node's whole state: some hundreds of MB on mainnet.
+` + aboutOutsideAtIzar,
 		Args: cobra.NoArgs,
 	}
-	capEther := capFlag(cmd)
+	wanted := izarFlags(cmd)
 	cli.Returns[requests.Forecast](cmd)
 	o.readOnlyFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.onlyReads = true
-		return o.beforeIzar(cmd, func(_ context.Context, p openPool, chain *requests.Chain) error {
-			forecast := chain.Forecast(*capEther)
+		return o.beforeIzar(cmd, wanted, func(_ context.Context, p openPool, chain *requests.Chain) error {
+			forecast := chain.Forecast(wanted.capEther)
 			cli.Show(cmd, forecast, func(cmd *cobra.Command, f requests.Forecast) {
 				printForecast(cmd, f)
 				p.sayIzarsDate(chain)
 				sayQueue(cmd, f.Queue)
 				p.sayUnbacked(f)
 			})
-			return judgeForecast(forecast, *capEther)
+			return judgeForecast(forecast, wanted)
 		})
 	}
 	return cmd
@@ -62,14 +63,14 @@ func printForecast(cmd *cobra.Command, f requests.Forecast) {
 	}
 }
 
-func judgeForecast(f requests.Forecast, capEther uint16) error {
+func judgeForecast(f requests.Forecast, wanted *izarTerms) error {
 	unbacked, _ := unbackedIn(f)
 	switch waiting := f.Fates[requests.Queued] + f.Fates[requests.NotFinal]; {
 	case f.Queue.State == requests.Closed && f.Troubled > waiting:
 		return cli.Unhealthy.Errorf("the pool has %s not ready for Izar, and %v", cli.Counted(f.Troubled, "validator"), requests.ErrTooLate)
 	case f.Troubled > waiting:
 		return cli.Unhealthy.Errorf("the pool has %s not ready for Izar: %s says what to do",
-			cli.Counted(f.Troubled, "validator"), izarStep("plan", capEther))
+			cli.Counted(f.Troubled, "validator"), wanted.step("plan"))
 	case waiting > 0 || f.Queue.State == requests.Open && f.Queue.Ours > 0:
 		return cli.Unhealthy.Errorf("the pool has %s not ready for Izar, since requests are queued or not final: run this again later",
 			cli.Counted(max(waiting, f.Queue.Ours), "validator"))

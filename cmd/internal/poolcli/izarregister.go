@@ -21,13 +21,13 @@ func izarRegisterCommand(o *poolOptions) *cobra.Command {
 		Long: `It writes only what the chain and the contract's queue lack or have wrong, and sends nothing.
 Register as soon as the contract is deployed: its queue is served in order from Heze on, and it closes days before Izar.
 A registration counts only if its LATEST write is final when Izar comes. So never send a file twice, or near the fork.
-` + aboutRequestFiles,
+` + aboutOutsideAtIzar + "\n" + aboutRequestFiles,
 		Args: cobra.NoArgs,
 	}
-	capEther := capFlag(cmd)
+	wanted := izarFlags(cmd)
 	terms := registrationFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return o.withPool(cmd, func(ctx context.Context, p openPool) error { return p.register(ctx, *capEther, *terms) })
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error { return p.register(ctx, wanted, *terms) })
 	}
 	cli.Returns[requestsResult](cmd)
 	return cmd
@@ -74,11 +74,14 @@ func (p openPool) dueRequests(
 	return all, chainID, requests.CheckContractTakes(ctx, p.Execution, all)
 }
 
-func (p openPool) writeRegistrations(chain *requests.Chain, chainID uint64, all []requests.Request, capEther uint16) error {
+func (p openPool) writeRegistrations(chain *requests.Chain, chainID uint64, all []requests.Request, wanted *izarTerms) error {
+	if err := p.keepOutside(chain, wanted.outside); err != nil {
+		return err
+	}
 	if err := p.writeRequests("izar", chainID, all); err != nil {
 		return err
 	}
-	cli.Say(p.cmd, "Keep their order: the chain ignores a source that comes before its target. Then run %s.", izarStep("check", capEther))
+	cli.Say(p.cmd, "Keep their order: the chain ignores a source that comes before its target. Then run %s.", wanted.step("check"))
 	if queue := chain.Queue(len(all)); queue.IsLate() {
 		cli.Say(p.cmd, "WARNING: THESE MAY BE TOO LATE, so send them at once. No block can take the last before epoch %d, "+
 			"and the contract is expected to close in epoch %d.", *queue.TakenIn, *queue.ClosesIn)
@@ -88,7 +91,7 @@ func (p openPool) writeRegistrations(chain *requests.Chain, chainID uint64, all 
 
 // exportCalls is register for the addresses that are contracts.
 func (p openPool) exportCalls(
-	ctx context.Context, chain *requests.Chain, plan *requests.Plan, contracts []duty.Address, terms registrationTerms,
+	ctx context.Context, chain *requests.Chain, plan *requests.Plan, contracts []duty.Address, wanted *izarTerms, terms registrationTerms,
 ) error {
 	if err := checkAccepted(p.Definition().Network, terms.acceptsUnaudited); err != nil {
 		return err
@@ -101,18 +104,21 @@ func (p openPool) exportCalls(
 		cli.Say(p.cmd, "No call was written: no contract has one to make, or its targets' keys are not made yet.")
 		return nil
 	}
-	return p.writeRegistrations(chain, chainID, all, plan.CapEther)
+	return p.writeRegistrations(chain, chainID, all, wanted)
 }
 
-func (p openPool) register(ctx context.Context, capEther uint16, terms registrationTerms) error {
+func (p openPool) register(ctx context.Context, wanted *izarTerms, terms registrationTerms) error {
 	if err := checkAccepted(p.Definition().Network, terms.acceptsUnaudited); err != nil {
 		return err
 	}
-	chain, err := p.readBeforeIzar(ctx)
+	chain, err := p.readBeforeIzar(ctx, wanted)
+	if err == nil {
+		err = p.keepOutside(chain, wanted.outside)
+	}
 	if err != nil {
 		return err
 	}
-	plan := chain.Plan(capEther)
+	plan := chain.Plan(wanted.capEther)
 	contracts, err := plan.ContractAddresses(ctx, p.Execution)
 	if err != nil {
 		return err
@@ -123,7 +129,7 @@ func (p openPool) register(ctx context.Context, capEther uint16, terms registrat
 	}
 	cli.Return(p.cmd, requestsResult{})
 	if len(all) > 0 {
-		if err := p.writeRegistrations(chain, chainID, all, capEther); err != nil {
+		if err := p.writeRegistrations(chain, chainID, all, wanted); err != nil {
 			return err
 		}
 	}
@@ -134,12 +140,12 @@ func (p openPool) register(ctx context.Context, capEther uint16, terms registrat
 	switch keyless := len(plan.Keyless()); {
 	case keyless > 0:
 		return fmt.Errorf("%s must wait for %s: run %s, and then this again",
-			cli.Counted(left, "validator"), cli.Counted(keyless, "key"), izarStep("create --planned", capEther))
+			cli.Counted(left, "validator"), cli.Counted(keyless, "key"), wanted.step("create --planned"))
 	case plan.Unseen() != nil:
 		return fmt.Errorf("nothing is written for %v or its sources, since fewer than three of its members show that they can sign: "+
 			"see `splitkey pool status`, and run this again", plan.Unseen())
 	case left > 0:
-		return fmt.Errorf("--first-only leaves out %s: %s lists them", cli.Counted(left, "validator"), izarStep("check", capEther))
+		return fmt.Errorf("--first-only leaves out %s: %s lists them", cli.Counted(left, "validator"), wanted.step("check"))
 	case len(all) == 0:
 		cli.Say(p.cmd, "With its queue, the chain lacks nothing of the plan, so nothing was written.")
 	}

@@ -34,33 +34,50 @@ type asking func(*requests.Chain, *requests.Stake) (requests.Request, error)
 
 func requestCommand(o *poolOptions) *cobra.Command {
 	compound := o.requestCommand("compound", "Write the requests that change validators' credentials to type 0x02, which cannot be undone",
-		false, new([]tbls.PublicKey), (*requests.Chain).Compound)
+		false, nil, (*requests.Chain).Compound)
 	exit := o.requestCommand("exit", "Write the requests that exit validators without their keys; under Izar nothing else can",
-		true, new([]tbls.PublicKey), (*requests.Chain).Exit)
+		true, nil, (*requests.Chain).Exit)
 	return cli.Group("request", "Write the transactions by which a withdrawal address acts on its validators",
 		compound, consolidateCommand(o), withdrawCommand(o), exit)
 }
 
+// heirs are the targets of consolidations, and the outside validators that go into them.
+type heirs struct {
+	keys    []tbls.PublicKey
+	outside *outsideLists
+}
+
 func consolidateCommand(o *poolOptions) *cobra.Command {
-	var into string
-	var key []tbls.PublicKey
-	var target []*requests.Stake
-	cmd := o.requestCommand("consolidate", "Write the requests that exit validators, and move their stake into another of the pool's", true,
-		&key, func(chain *requests.Chain, source *requests.Stake) (_ requests.Request, err error) {
-			if target == nil {
-				if target, err = chooseStakes(chain, key); err != nil {
+	var into []string
+	var targets []*requests.Stake
+	h := new(heirs)
+	cmd := o.requestCommand("consolidate", "Write the requests that exit validators, and move their stake into others of the pool's", true,
+		h, func(chain *requests.Chain, source *requests.Stake) (_ requests.Request, err error) {
+			if targets == nil {
+				if targets, err = chooseStakes(chain, h.keys); err != nil {
 					return requests.Request{}, fmt.Errorf("--into: %w", err)
 				}
 			}
-			return chain.Consolidate(source, target[0])
+			return chain.Consolidate(source, requests.ChooseTarget(source, targets))
 		})
-	cmd.Flags().StringVar(&into, "into", "", "the `0xKEY` of the target, which has type 0x02 and the same withdrawal address")
-	cli.Check(cmd, "into", func() (err error) {
-		if key, err = parseKeys([]string{into}); len(key) != 1 {
-			return errors.New("give one validator's public key, which has 96 hex digits")
+	cmd.Use += "|--outside FILE"
+	cmd.Long += "\n" + aboutOutside
+	h.outside = outsideFlags(cmd)
+	named := cmd.Args
+	cmd.Args = func(cmd *cobra.Command, args []string) (err error) {
+		if h.keys, err = parseKeys(into); err != nil {
+			return errors.New("--into takes a validator's public key, which has 96 hex digits")
 		}
-		return err
-	})
+		if len(h.outside.paths) == 0 {
+			return named(cmd, args)
+		}
+		if len(args) > 0 || cmd.Flags().Changed("all") {
+			return errors.New("give either the pool's validators or --outside; repeat that flag for each file, or name their folder")
+		}
+		return nil
+	}
+	cmd.Flags().StringArrayVar(&into, "into", nil,
+		"the `0xKEY` of a target, which has type 0x02; repeat it, and each source goes into one with its withdrawal address and room")
 	cli.RequireFlags(cmd, "into")
 	return cmd
 }
@@ -69,7 +86,7 @@ func withdrawCommand(o *poolOptions) *cobra.Command {
 	var amount string
 	var gwei uint64
 	cmd := o.requestCommand(requests.Withdrawals, "Write the requests that pay a part of validators' balances to their withdrawal addresses", false,
-		new([]tbls.PublicKey), func(chain *requests.Chain, s *requests.Stake) (requests.Request, error) {
+		nil, func(chain *requests.Chain, s *requests.Stake) (requests.Request, error) {
 			return chain.Withdraw(s, gwei)
 		})
 	cmd.Flags().StringVar(&amount, "amount", "", "what to take from each validator, in `ETH`, such as 8 or 0.25")
@@ -95,34 +112,39 @@ func parseEther(text string) (gwei uint64, _ error) {
 }
 
 // requestCommand returns a command that writes one request for each named validator. If the request endsValidator, it is
-// held against the registrations for Izar too. heir will have the validator that takes the stake, if any does.
-func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, heir *[]tbls.PublicKey, ask asking) *cobra.Command {
+// held against the registrations for Izar too. Only a consolidation has heirs.
+func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, h *heirs, ask asking) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: kind + " 0xKEY...|--all", Short: short,
 		Long: short + ".\nIt sends nothing, and writes nothing if the chain would ignore one of the requests.\n" + aboutRequestFiles,
 	}
 	keys := validatorArgs(cmd)
+	h = cmp.Or(h, &heirs{outside: new(outsideLists)})
 	cli.Returns[requestsResult](cmd)
 	fee := cmd.Flags().Uint64("fee", 0, "what each request pays its contract, in `WEI`; none of it comes back (default: 8 times the price, and at least 1 gwei)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			chain, err := p.readStakes(ctx)
-			if err == nil && endsValidator && slices.ContainsFunc(chain.Stakes, func(s *requests.Stake) bool { return s.Renewal != nil }) {
+			chain, err := p.readStakes(ctx, h.outside.listed)
+			mayBeTarget := func(s *requests.Stake) bool { return s.Renewal != nil || s.IsOutside }
+			if err == nil && endsValidator && slices.ContainsFunc(chain.Stakes, mayBeTarget) {
 				err = p.readRegistrations(ctx, chain)
 			}
 			if err != nil {
 				return err
 			}
 			stakes, err := chooseStakes(chain, *keys)
+			if len(h.outside.listed) > 0 {
+				stakes, err = p.chooseOutside(chain)
+			}
 			if err != nil {
 				return err
 			}
-			chain.Forget(stakes, *heir...)
+			chain.Forget(stakes, h.keys...)
 			all, err := p.askEach(chain, stakes, ask)
 			if err == nil && len(all) > 0 {
 				err = p.priceAndWrite(ctx, kind, all, *fee)
 			}
-			if err == nil && len(*keys) == 0 && len(chain.Unnamed) > 0 {
+			if err == nil && len(*keys)+len(h.outside.listed) == 0 && len(chain.Unnamed) > 0 {
 				return errUnnamed(chain.Unnamed...)
 			}
 			return err
@@ -139,7 +161,7 @@ func chooseStakes(chain *requests.Chain, keys []tbls.PublicKey) (chosen []*reque
 		wanted[key] = true
 	}
 	for _, s := range slices.Concat(chain.Stakes, chain.Stopped) {
-		if wanted[s.Key] || len(keys) == 0 && !s.Stopped && !s.Status.Leaving() {
+		if !s.IsOutside && (wanted[s.Key] || len(keys) == 0 && !s.Stopped && !s.Status.Leaving()) {
 			chosen = append(chosen, s)
 			delete(wanted, s.Key)
 		}
@@ -148,7 +170,8 @@ func chooseStakes(chain *requests.Chain, keys []tbls.PublicKey) (chosen []*reque
 		if slices.Contains(chain.Unnamed, key) {
 			return nil, errUnnamed(key)
 		}
-		return nil, fmt.Errorf("%v is no validator of this pool, or the chain does not have it yet", key)
+		return nil, fmt.Errorf("%v is no validator of this pool, or the chain does not have it yet. "+
+			"A consolidation takes another program's validators with --outside", key)
 	}
 	slices.SortFunc(chosen, func(a, b *requests.Stake) int { return cmp.Compare(a.Index, b.Index) })
 	return chosen, nil

@@ -41,6 +41,9 @@ func (k PublicKey) String() string { return string(hextext.Encode(k[:])) }
 // Compare orders keys by their bytes.
 func (k PublicKey) Compare(other PublicKey) int { return bytes.Compare(k[:], other[:]) }
 
+// IsValid reports whether anybody can sign for the key.
+func (k PublicKey) IsValid() bool { return k.point() != nil }
+
 // point returns nil for infinity and for all that is not in G1.
 func (k PublicKey) point() *blst.P1Affine {
 	if p := new(blst.P1Affine).Uncompress(k[:]); p != nil && p.KeyValidate() {

@@ -76,6 +76,8 @@ const (
 	// Its first deposit waits in the chain's queue, so it has no index and cannot be registered: run `plan`, `create` and
 	// `register` once the chain has it.
 	DepositQueued Fate = "deposit_queued"
+	// It is an outside validator, and its stake stays with another program's key: run `plan`, `create` and `register`.
+	StaysOutside Fate = "stays_outside"
 )
 
 // FateMeaning says what a fate means for a validator, as a phrase that follows its name or a count.
@@ -105,6 +107,7 @@ var Fates = []FateMeaning{
 	{DepositQueued, "left out: the first deposit still waits in the chain's queue, and no registration can come before it"},
 	{Queued, "exited: the request, or the target's, still waits in the contract's queue"},
 	{NotFinal, "exited: the registration, or the target's, is not final yet"},
+	{StaysOutside, "left OUTSIDE THE POOL: the key that is registered, or the target's, is another program's"},
 	{WrongVRFRoot, "left with another VRF root than the members', and so with no valid block"},
 	{WrongCap, "left with another balance cap than the plan's"},
 	{MovesOut, "consolidated into a validator outside the pool, with the same withdrawal address"},
@@ -129,10 +132,11 @@ func (f Fate) Exits() bool {
 
 // Verdict is one validator's fate.
 type Verdict struct {
-	Key    tbls.PublicKey       `json:"pubkey"`
-	Index  duty.ValidatorIndex  `json:"index"`
-	Fate   Fate                 `json:"fate"`
-	Target *duty.ValidatorIndex `json:"target_index,omitempty"` // of a consolidation
+	Key     tbls.PublicKey       `json:"pubkey"`
+	Index   duty.ValidatorIndex  `json:"index"`
+	Fate    Fate                 `json:"fate"`
+	Target  *duty.ValidatorIndex `json:"target_index,omitempty"` // of a consolidation
+	Outside bool                 `json:"outside,omitempty"`      // another program runs it
 	// Place is that of its last request in the contract's queue, from 1 on. It is 0 once the latest block has taken that.
 	Place *uint64 `json:"queue_place,omitempty"`
 	// Unbacked are the members that show no backup of their part of its key, if fewer than three show one.
@@ -225,6 +229,8 @@ func (u *upgrade) fate(s *Stake) Fate {
 		return Unregistered
 	case r.Target != s.Index:
 		return u.sourcesFate(s, r)
+	case s.IsOutside:
+		return StaysOutside
 	case standing == survey.Lost:
 		return KeyLost
 	case standing == survey.Spent:
@@ -251,7 +257,7 @@ func (u *upgrade) fate(s *Stake) Fate {
 
 func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 	target := u.stake(r.Target)
-	isOurs := find(u.Stakes, r.Target) != nil
+	isOurs := find(u.Stakes, r.Target) != nil && !target.IsOutside
 	written := r.Slot
 	if u.isTarget(target) {
 		written = max(written, u.registered[r.Target].Slot)
@@ -265,6 +271,8 @@ func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 		return TargetUnsigned
 	case isOurs && find(u.Stakes, s.Index) != nil && u.customersFromFork(target) != u.customersFromFork(s):
 		return OtherCustomer
+	case !isOurs && s.IsOutside:
+		return StaysOutside
 	case u.leftOver[s.Index]:
 		return NoRoom
 	case written > u.FinalSlot && written == queuedSlot:
@@ -281,14 +289,14 @@ func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 
 // Forecast holds each registration against the pool's certificates. A cap of zero means that any cap will do.
 func (c *Chain) Forecast(capEther uint16) Forecast {
-	f := Forecast{Count: Count{Fates: map[Fate]int{}}, NotOnChain: c.Unknown, Queue: c.Queue(0), Validators: make([]Verdict, len(c.Stakes))}
+	f := Forecast{Count: Count{Fates: map[Fate]int{}}, NotOnChain: c.Unknown + len(c.Unlisted), Queue: c.Queue(0), Validators: make([]Verdict, len(c.Stakes))}
 	if c.Izar != Undated {
 		f.Epoch = &c.Izar
 	}
 	u := c.upgrade(capEther)
 	for i, s := range c.Stakes {
 		fate := u.fate(s)
-		f.Validators[i] = Verdict{Key: s.Key, Index: s.Index, Fate: fate}
+		f.Validators[i] = Verdict{Key: s.Key, Index: s.Index, Fate: fate, Outside: s.IsOutside}
 		if r := u.registered[s.Index]; r != nil && r.Target != s.Index {
 			f.Validators[i].Target = &r.Target
 		}

@@ -102,9 +102,20 @@ func (c *Chain) customersFromFork(s *Stake) string {
 func (c *Chain) Plan(capEther uint16) *Plan {
 	p := &planning{Plan{CapEther: capEther}, c.upgrade(capEther), c.withKeysRegistered(capEther).upgrade(capEther), map[cluster.OperatorID]int{}}
 	var holders []holder
-	byHolder := map[holder][]*Stake{}
+	byHolder, counted := map[holder][]*Stake{}, map[duty.ValidatorIndex]bool{}
+	for i := range c.Registrations {
+		if r := &c.Registrations[i]; c.countsOnTarget(r) {
+			counted[r.Target] = true
+		}
+	}
 	for _, s := range c.Stakes {
-		switch p.then.fate(s) {
+		fate := p.then.fate(s)
+		if s.IsOutside && fate != Leaving && p.then.isTarget(s) && counted[s.Index] {
+			p.Unplaced = append(p.Unplaced, Unplaced{s, "it has a key of its own, and Izar would exit its sources if it became a source itself: " +
+				"list those too, send their requests, and then run this again"})
+			continue
+		}
+		switch fate {
 		case Leaving, MovesOut:
 		case Dropped:
 			if !p.canBeTarget(s.into) {
@@ -183,7 +194,7 @@ func (p *planning) pack(stakes, favourites []*Stake) (packed Plan) {
 		} else if at := slices.IndexFunc(free, holds); at >= 0 {
 			promote(free[at])
 		} else {
-			packed.Unplaced, free = append(packed.Unplaced, Unplaced{s, noTarget}), free[1:]
+			packed.Unplaced, free = append(packed.Unplaced, Unplaced{s, whyUnplaced(s)}), free[1:]
 		}
 	}
 	packed.Targets = targets

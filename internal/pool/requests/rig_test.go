@@ -25,6 +25,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
+	"github.com/splitkey/splitkey/internal/pool/input"
 )
 
 const izarEpoch = 12
@@ -42,6 +43,7 @@ func must[T any](v T, err error) T {
 type rig struct {
 	*testing.T
 	validators []Validator
+	outside    []input.Listed
 	lab        *chain.Client
 	node       *beacon.Client
 	ledger     *ledger.Ledger
@@ -100,7 +102,7 @@ func (r *rig) runTo(epoch float64) {
 func (r *rig) read() *Chain {
 	// A pool names a stopped validator only if it has a leanXMSS key.
 	named := slices.DeleteFunc(slices.Clone(r.validators), func(v Validator) bool { return v.Stopped && v.XMSS == nil })
-	c := must(Read(r.Context(), r.node, named))
+	c := must(Read(r.Context(), r.node, named, r.outside...))
 	must(0, c.ReadQueue(r.Context(), r.execution))
 	must(0, c.ReadRegistrations(r.Context(), r.node))
 	return c

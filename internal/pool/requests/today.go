@@ -85,13 +85,15 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 	if err := cmp.Or(target.checkOngoing(), c.checkKeepsSigning(target)); err != nil {
 		return Request{}, fmt.Errorf("the target: %w", err)
 	}
-	capGwei := cmp.Or(target.CapGwei, mostCompoundedEther*deposit.GweiPerEther)
 	switch {
 	case source == target:
 		return Request{}, fmt.Errorf("%w, since it is the target", ErrNeedless)
 	case source.Credentials.Address() != target.Credentials.Address():
 		return Request{}, fmt.Errorf("its withdrawal address is %v and the target's %v, so this would give its stake away",
 			source.Credentials.Address(), target.Credentials.Address())
+	case source.Customer != target.Customer && source.IsOutside:
+		return Request{}, fmt.Errorf("its customer is %q and the target's %q, who would get all of the income: "+
+			"if that is meant, name that customer with --outside-customer", source.Customer, target.Customer)
 	case source.Customer != target.Customer:
 		return Request{}, fmt.Errorf("its customer is %q and the target's %q, who would get all of the income: "+
 			"if that is meant, give both one customer with `splitkey pool settings apply`", source.Customer, target.Customer)
@@ -101,8 +103,8 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 		return Request{}, fmt.Errorf("the target: %w", errNotCompounding)
 	case source.ArrivingGwei > 0:
 		return Request{}, errors.New("a consolidation into it is pending, whose stake would be paid out")
-	case target.weight()+source.weight() >= capGwei+slackGwei:
-		return Request{}, fmt.Errorf("the target stakes %s ETH at most, and the chain would pay the rest out", Ether(capGwei))
+	case !target.holds(source):
+		return Request{}, fmt.Errorf("the target stakes %s ETH at most, and the chain would pay the rest out", Ether(target.mostGwei()))
 	case source.Renewal != nil && target.Renewal != nil && c.Epoch >= target.Renewal.From && source.Standing(target.XMSSEnd, true) == survey.Signs:
 		return Request{}, fmt.Errorf("the target's leanXMSS key runs out in epoch %d, before its own: consolidate the other way", target.XMSSEnd)
 	}
@@ -111,6 +113,25 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 	var err error
 	r.First, err = c.passSourcesOn(source, target)
 	return r, err
+}
+
+func (s *Stake) mostGwei() uint64 { return cmp.Or(s.CapGwei, mostCompoundedEther*deposit.GweiPerEther) }
+
+func (s *Stake) holds(source *Stake) bool { return s.weight()+source.weight() < s.mostGwei()+slackGwei }
+
+// ChooseTarget returns the first of some targets that has a source's address and customer, and room for it. If there is
+// none, it returns the nearest, so that Consolidate says what is amiss.
+func ChooseTarget(source *Stake, targets []*Stake) *Stake {
+	misfit := func(t *Stake) int {
+		return slices.Index([]bool{
+			t == source || t == source.into,
+			t.Credentials.Address() == source.Credentials.Address() && t.Customer == source.Customer && t.holds(source),
+			t.Credentials.Address() == source.Credentials.Address() && t.Customer == source.Customer,
+			t.Credentials.Address() == source.Credentials.Address(),
+			true,
+		}, true)
+	}
+	return slices.MinFunc(targets, func(a, b *Stake) int { return misfit(a) - misfit(b) })
 }
 
 // checkKeepsSigning fails unless a validator can sign now, and its registration leads to a key that can sign under Izar.
@@ -171,15 +192,16 @@ func (s *Stake) joinAtIzar(target *Stake) Request {
 // stopped validators.
 func (c *Chain) sourcesOf(target *Stake) (sources []*beacon.PQRegistration) {
 	for i, r := range c.Registrations {
-		if r.Target != target.Index || r.Validator == target.Index {
-			continue
-		}
-		s := c.stake(r.Validator)
-		if !s.Status.Leaving() && (find(c.Stakes, s.Index) != nil || s.Credentials.Address() == target.Credentials.Address()) {
+		if r.Target == target.Index && c.countsOnTarget(&r) {
 			sources = append(sources, &c.Registrations[i])
 		}
 	}
 	return sources
+}
+
+func (c *Chain) countsOnTarget(r *beacon.PQRegistration) bool {
+	s, target := c.stake(r.Validator), c.stake(r.Target)
+	return s != target && !s.Status.Leaving() && (find(c.Stakes, s.Index) != nil || s.Credentials.Address() == target.Credentials.Address())
 }
 
 // checkNoSources keeps a target for Izar from leaving while other validators count on it.

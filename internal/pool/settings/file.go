@@ -1,14 +1,12 @@
 package settings
 
 import (
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/splitkey/splitkey/internal/base/csvtext"
@@ -99,42 +97,24 @@ type comparison struct {
 	header  []Column // empty for a column that is ignored
 }
 
-// findHeader passes over any title. The cells are parted by whichever mark parts the header's.
 func (c *comparison) findHeader(text []byte) error {
-	const longestTitle = 100
-	for line := range bytes.Lines(text) {
-		for _, comma := range []rune{',', ';', '\t'} {
-			if names, _ := newReader(line, comma).Read(); len(names) > 1 && slices.ContainsFunc(names, isKeyColumn) {
-				c.reader = newReader(text, comma)
-				_, _ = c.reader.Read() // the same line
-				return c.takeHeader(names)
-			}
-		}
-		if text, c.above = text[len(line):], c.above+1; c.above == longestTitle {
-			break
-		}
+	table := input.FindTable(text, func(names []string) bool { return len(names) > 1 && slices.ContainsFunc(names, isKeyColumn) })
+	if table == nil {
+		return fmt.Errorf("it has no header with the column %s and any of %v: save it as CSV, "+
+			"with commas, semicolons or tabs, as `splitkey pool settings list` prints it", keyColumn, columns)
 	}
-	return fmt.Errorf("it has no header with the column %s and any of %v: save it as CSV, "+
-		"with commas, semicolons or tabs, as `splitkey pool settings list` prints it", keyColumn, columns)
+	c.reader, c.above = table.Reader, table.Above
+	return c.takeHeader(table.Names)
 }
 
-func newReader(text []byte, comma rune) *csv.Reader {
-	r := csv.NewReader(bytes.NewReader(text))
-	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = comma, -1, comma != '\t'
-	return r
+func isKeyColumn(name string) bool {
+	return input.Letters(name) == "pubkey" || input.Letters(name) == "publickey"
 }
-
-// letters drops case, spaces and marks from a column's name.
-func letters[T ~string](name T) string {
-	return strings.Join(strings.FieldsFunc(strings.ToLower(string(name)), func(c rune) bool { return !unicode.IsLetter(c) }), "")
-}
-
-func isKeyColumn(name string) bool { return letters(name) == "pubkey" || letters(name) == "publickey" }
 
 func (c *comparison) takeHeader(names []string) error {
 	for _, name := range names {
 		var column Column
-		if at := slices.IndexFunc(columns, func(known Column) bool { return letters(known) == letters(name) }); at >= 0 {
+		if at := slices.IndexFunc(columns, func(known Column) bool { return input.Letters(known) == input.Letters(name) }); at >= 0 {
 			column = columns[at]
 		} else if isKeyColumn(name) {
 			column = keyColumn
@@ -148,7 +128,7 @@ func (c *comparison) takeHeader(names []string) error {
 	}
 	for _, name := range c.Ignored {
 		for _, known := range columns {
-			if !slices.Contains(c.header, known) && resembles(letters(name), letters(known)) {
+			if !slices.Contains(c.header, known) && resembles(input.Letters(name), input.Letters(known)) {
 				return fmt.Errorf("line %d has the column %.40q: call it %s, or give it a name that is less like that",
 					c.above+1, name, known)
 			}

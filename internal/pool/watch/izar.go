@@ -83,7 +83,11 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 	if rules.HashBased && !hasStopped || roster.StakingProblem != "" {
 		return Outlook{Problem: roster.StakingProblem, HasCome: rules.HashBased}
 	}
-	chain, err := requests.Read(ctx, node, roster.Staking)
+	outside := roster.Outside
+	if rules.HashBased {
+		outside = nil
+	}
+	chain, err := requests.Read(ctx, node, roster.Staking, outside...)
 	if err == nil && roster.Execution != nil && len(roster.izarKeys) > 0 {
 		err = chain.ReadQueue(ctx, roster.Execution)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/calls"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/customers"
+	"github.com/splitkey/splitkey/internal/pool/input"
 	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/requests"
@@ -37,7 +38,8 @@ type Roster struct {
 
 	Execution      *execution.Client // for the registration contract; may be nil
 	Staking        []requests.Validator
-	StakingProblem string // why the folder's leanXMSS keys cannot be read
+	Outside        []input.Listed // the sources for Izar that another program runs
+	StakingProblem string         // why the folder's leanXMSS keys cannot be read
 
 	seats    map[cluster.OperatorID][]int32        // each member's, by their places in Validators
 	izarKeys map[tbls.PublicKey]requests.Validator // those of Staking that have a leanXMSS key
@@ -71,6 +73,9 @@ func RosterOf(p *coordinator.Pool, look coordinator.Look) (*Roster, error) {
 		r.Clock = duty.NewChain(p.Definition().Network, spec)
 	}
 	if r.Staking, err = look.Staking(summary); err != nil {
+		r.StakingProblem = err.Error()
+	}
+	if r.Outside, err = requests.LoadOutside(p.Folder().Path("")); err != nil {
 		r.StakingProblem = err.Error()
 	}
 	if r.customers, err = customersByKey(look); err != nil {
