@@ -20,6 +20,7 @@ func newBlockRules(agreed agreedRules) *blockRules {
 }
 
 func (b *blockRules) settle() {
+	b.WakeAt(b.slot.gate.renewSync())
 	if !b.hasQuery() && !b.prepareQuery() {
 		return
 	}
@@ -40,8 +41,7 @@ func (b *blockRules) settle() {
 func (b *blockRules) prepareQuery() (ready bool) {
 	d, roster, groundwork := b.Duties[0], b.slot.roster, b.slot.groundwork
 	reveal, revealed := b.slot.needed(d)
-	// With an early reveal, nothing else would keep the request back until the slot has truly begun.
-	if !revealed || !b.may(toBeginUnanswered) || !b.Awaited(b.Pace.Opens.Add(roster.proposerConfigOf(d).BlockDelay)) {
+	if !revealed || !b.mayBuild() || !b.Awaited(b.Pace.Opens.Add(roster.proposerConfigOf(d).BlockDelay)) {
 		return false
 	}
 	b.setQuery(reveal, duty.Root{})
@@ -52,6 +52,13 @@ func (b *blockRules) prepareQuery() (ready bool) {
 	}
 	b.Mark(&b.Trace.Opened)
 	return true
+}
+
+// mayBuild keeps the request back until the slot has truly begun, or the node is too slow to say so.
+// With an early reveal, nothing else would.
+func (b *blockRules) mayBuild() bool {
+	gate := b.slot.gate
+	return b.may(toBeginUnanswered) || gate.nodesAreSilent() && b.Awaited(gate.buildsUnconfirmedFrom())
 }
 
 func (b *blockRules) prepare() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/agreement"
+	"github.com/splitkey/splitkey/internal/core/heads"
 	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -17,9 +18,10 @@ import (
 
 // fetch is the beacon node's answer to one query. As a rule, all of a slot's attestations share one.
 type fetch struct {
-	duty     duty.Duty // the first duty that needed this answer
-	view     duty.View // its Own is the answer, or nil until there is one
-	hadBlock bool      // the node had announced the slot's block when we asked
+	duty     duty.Duty  // the first duty that needed this answer
+	view     duty.View  // its Own is the answer, or nil until there is one
+	hadBlock bool       // the node had announced the slot's block when we asked
+	head     heads.Head // the node's, when we asked
 
 	askedAt time.Time
 	err     error // from the last request
@@ -83,28 +85,29 @@ func (r *fetcher) request(f *fetch) (retryAt time.Time) {
 	if f.view.Kind.WaitsForHead() && !f.hadBlock && !r.gate.may(toAskWithoutBlock) {
 		return time.Time{}
 	}
-	f.askedAt = r.step.Now.Wall
+	f.askedAt, f.head = r.step.Now.Wall, r.heads.Latest()
 	r.asking[f.view.Query] = f
 	r.step.Do(Fetch{f.view.Query})
 	return time.Time{}
 }
 
-// targetMayBeOrphaned reports whether the slot's block has come since we asked, and may have replaced our target.
-// That takes an answer whose target is its head. In an epoch's first slot, duty.View allows for that already.
+// targetMayBeOrphaned reports whether a block of the epoch has come since we asked, and may have replaced our target.
+// A node that lags imports the epoch's first block slots late. That takes an answer whose target is its head. In an epoch's first slot, duty.View allows for that already.
 func (r *fetcher) targetMayBeOrphaned(f *fetch) bool {
 	data, attests := f.view.Own.(duty.Attestation)
 	if !attests || data.Head != data.Target.Root || data.Slot == r.cfg.Chain.FirstSlot(data.Target.Epoch) {
 		return false
 	}
-	blockCameLater := !f.hadBlock && r.heads.Latest().Slot >= data.Slot
-	return blockCameLater && r.heads.Latest().Root != data.Head
+	head := r.heads.Latest()
+	blockCameLater := f.head.Slot < data.Slot && head != f.head && head.Slot >= r.cfg.Chain.FirstSlot(data.Target.Epoch)
+	return blockCameLater && head.Root != data.Head
 }
 
 // onFetchedAgain takes a second answer only for its target. Our votes for the first answer's head are cast already.
 func (r *fetcher) onFetchedAgain(f *fetch, answer Fetched) {
 	if answer.Err != nil || r.checkAnswer(f, answer.Value) != nil {
 		r.step.Counters.BeaconErrors++
-		f.hadBlock = false // so that we ask again
+		f.head = heads.Head{} // so that we ask again
 		f.retryAt = r.gate.afterFetchPause()
 	} else if answer.Value.(duty.Attestation).Target != f.view.Own.(duty.Attestation).Target {
 		r.takeAnswer(f, answer.Value)
@@ -122,9 +125,6 @@ func (r *fetcher) hear(answer Fetched) *fetch {
 		return nil
 	}
 	delete(r.asking, answer.Query)
-	if f.view.Kind == duty.KindProposal {
-		r.gate.renewSync()
-	}
 	if f.view.Own != nil {
 		r.onFetchedAgain(f, answer)
 		return f

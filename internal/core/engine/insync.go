@@ -1,6 +1,10 @@
 package engine
 
-import "time"
+import (
+	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
 
 // This file keeps the beacon nodes' word that they are in sync, which each request to the signer needs.
 
@@ -21,7 +25,10 @@ func (OutOfSync) IsEvent()   {}
 func (g *gate) syncLasts() time.Duration { return g.cfg.Chain.SlotLength / 8 }
 
 // noteInSync takes a node's word that it is in sync.
-func (g *gate) noteInSync() { g.inSyncUntil = g.step.Now.Mono + g.syncLasts() }
+func (g *gate) noteInSync() { g.inSyncUntil, g.outOfSync = g.step.Now.Mono+g.syncLasts(), false }
+
+// noteOutOfSync takes a node's word that it is not.
+func (g *gate) noteOutOfSync() { g.inSyncUntil, g.outOfSync = 0, true }
 
 func (e *Engine) onSyncChecked(answer SyncChecked) {
 	if e.slot == nil || !answer.InSync {
@@ -44,9 +51,40 @@ func (g *gate) askWhetherInSync(question Action) {
 	g.retryBy(g.askSyncAt)
 }
 
-// renewSync asks for a new word once the last is half spent. The request then overlaps the consensus on a block.
-func (g *gate) renewSync() {
-	if g.inSyncUntil-g.step.Now.Mono < g.syncLasts()/2 {
+// renewSync asks for a new word whenever half of a word's time has passed, and returns when it will next do so.
+// So a node that answers at all has had its say by the time that a block is decided, and the block waits for no answer.
+func (g *gate) renewSync() (next time.Time) {
+	if g.step.Reached(g.renewSyncAt) {
+		g.renewSyncAt = g.step.Now.Wall.Add(g.syncLasts() / 2)
 		g.step.Do(CheckSync{})
 	}
+	return g.renewSyncAt
+}
+
+// noteAnswerTime takes how long the nodes took to tell the time.
+func (g *gate) noteAnswerTime(answer ClocksRead) {
+	if answer.InSync {
+		g.answerTime = g.step.Now.Mono - answer.Began
+	}
+}
+
+// buildsUnconfirmedFrom returns from when a block is asked for, although no node has said that the slot has begun.
+// A prompt node is heard first, since our clock may be ahead of its own. To ask signs nothing.
+func (g *gate) buildsUnconfirmedFrom() time.Time {
+	start := g.cfg.Chain.Start(g.present).Add(max(0, g.recovery.Clock.Lead()))
+	if patience := g.cfg.Chain.Span(duty.Grace); g.answerTime < patience {
+		return start.Add(patience)
+	}
+	return start
+}
+
+// nodesAreSilent reports whether no node has answered in this slot, and none was out of sync when it last did.
+func (g *gate) nodesAreSilent() bool { return !g.inSync && !g.outOfSync }
+
+// conditionsOf returns what an act needs in this task.
+func (t *task) conditionsOf(act conditions) conditions {
+	if act == toAskSigner && (t.ID.Kind == duty.KindProposal || t.ID.Kind == duty.KindEnvelope) {
+		return toAskSignerForBlock
+	}
+	return act
 }

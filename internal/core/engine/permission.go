@@ -19,17 +19,21 @@ type gate struct {
 	heads    *heads.Log
 
 	inSyncUntil time.Duration // on the monotonic clock: see noteInSync
+	outOfSync   bool          // that is the last that a node has said of its sync
+	answerTime  time.Duration // how long the nodes last took to answer
 
-	present    duty.Slot
-	inSync     bool      // a beacon node has said in this slot that it is in sync
-	awaitsSync bool      // a request for a partial waits for a node to say that again
-	askSyncAt  time.Time // when the nodes may be asked that again
-	retryAt    time.Time // when a condition that has held a task up may hold, or zero
+	present     duty.Slot
+	inSync      bool      // a beacon node has said in this slot that it is in sync
+	awaitsSync  bool      // a request for a partial waits for a node to say that again
+	askSyncAt   time.Time // when the nodes may be asked that again
+	renewSyncAt time.Time // when a proposal next has them asked
+	retryAt     time.Time // when a condition that has held a task up may hold, or zero
 }
 
 func (g *gate) beginSlot(s duty.Slot) {
 	g.present, g.inSync, g.awaitsSync = s, false, false
 	g.askSyncAt = g.afterFetchPause() // each slot begins with a ReadClocks
+	g.renewSyncAt = g.step.Now.Wall.Add(g.syncLasts() / 2)
 }
 
 // conditions is a set of facts about the present slot.
@@ -49,6 +53,8 @@ const (
 	ownClockInSlot
 	// stillInSync: a beacon node has lately shown that it is in sync, and none has put that in doubt since.
 	stillInSync
+	// notOutOfSync: no beacon node has said that it is out of sync, since one last showed that it is in sync.
+	notOutOfSync
 )
 
 // What each act needs. A task comes to the acts in this order.
@@ -70,6 +76,8 @@ const (
 	toSign = ownClockInSlot
 	// toAskSigner is for handing such requests to the signer. A node can fall out of sync in the middle of a slot.
 	toAskSigner = stillInSync
+	// toAskSignerForBlock takes its place for a block and its envelope, which have no time for an answer: see renewSync.
+	toAskSignerForBlock = notOutOfSync
 )
 
 // may reports whether the conditions of an act hold in the present slot.
@@ -79,7 +87,7 @@ func (g *gate) may(act conditions) bool {
 	switch {
 	case unmet&nodeInSync != 0:
 		g.askWhetherInSync(ReadClocks{}) // the nodes may not have told the time either
-	case unmet&stillInSync != 0:
+	case unmet&(stillInSync|notOutOfSync) != 0:
 		g.awaitsSync = true
 		g.askWhetherInSync(CheckSync{})
 	case unmet&slotBegun != 0:
@@ -108,6 +116,9 @@ func (g *gate) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
 	}
 	if wanted&stillInSync != 0 && g.step.Now.Mono >= g.inSyncUntil {
 		unmet |= stillInSync
+	}
+	if wanted&notOutOfSync != 0 && g.outOfSync {
+		unmet |= notOutOfSync
 	}
 	if wanted&slotBegun != 0 {
 		if wait, known := g.recovery.Until(s); !known || wait > 0 {

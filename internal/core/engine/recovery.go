@@ -46,6 +46,7 @@ func (e *Engine) onClocksRead(answer ClocksRead) {
 		e.gate.inSync = true
 		e.gate.noteInSync()
 	}
+	e.gate.noteAnswerTime(answer)
 	e.recovery.HearClocks(answer.Began, answer.Readings)
 	e.noteClockAgrees(answer)
 	e.onSyncChecked(SyncChecked{answer.InSync})

@@ -63,6 +63,12 @@ func (log *Log) index(head duty.Root) int {
 // HasHad reports whether a block has lately been the node's head.
 func (log *Log) HasHad(head duty.Root) bool { return log.index(head) >= 0 }
 
+// IsOlder reports whether a block has lately been the node's head, and is of an earlier slot than s.
+func (log *Log) IsOlder(head duty.Root, s duty.Slot) bool {
+	at := log.index(head)
+	return at >= 0 && log.named[at].Slot < s
+}
+
 // OlderThan returns the node's heads of earlier slots than a block's, if it has had that block.
 func (log *Log) OlderThan(head duty.Root) (older []duty.Root) {
 	at := log.index(head)

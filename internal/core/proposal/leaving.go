@@ -32,7 +32,7 @@ func (m *Machine) leaveReason() leaveReason {
 		return votesDivided
 	case m.passesOver(phase.Round):
 		return leaderDistrust
-	case m.leaderLags():
+	case !phase.Proposed && m.parents.hasBetter(m.proposedOutline()):
 		return leaderLagging
 	case m.tooFewRemain():
 		return noQuorumLeft

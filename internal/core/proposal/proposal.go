@@ -27,6 +27,7 @@ type Machine struct {
 	heads     *heads.Log
 	history   *History
 	timer     proposalTimer
+	parents   parents
 	left      departure
 	appraiser *appraiser // nil unless the block may take a bid, from Gloas on
 
@@ -36,9 +37,8 @@ type Machine struct {
 	short     instance.Places // the members that have declared a shortfall
 
 	// What the values were last judged by.
-	bodiesHeld      int
-	judgedWith      knowledge
-	parentsJudgedBy parentBasis
+	bodiesHeld int
+	judgedWith knowledge
 
 	parsedOutline duty.Outline // see proposedOutline
 	parsedFrom    string
@@ -47,6 +47,7 @@ type Machine struct {
 // New returns a proposal that has yet to join consensus.
 func New(in *instance.Instance, body *blockbody.Transfer, history *History) *Machine {
 	m := &Machine{body: body, heads: history.heads, history: history, goAheads: make([]qbft.Digest, len(in.Committee.Members))}
+	m.parents = parents{log: history.heads, slot: in.ID.Slot}
 	m.Instance, m.OnProposal = in, body.NoteProposal
 	return m
 }
@@ -69,6 +70,7 @@ func (m *Machine) See(view duty.View) {
 	m.bodiesHeld = m.body.Held()
 	m.noteOnce(&m.timer.asked, true)
 	m.noteOnce(&m.timer.built, view.Own != nil)
+	changed = m.reviewParents() || changed
 	if m.appraiser != nil {
 		m.appraise()
 		changed = changed || m.appraiser.known != m.judgedWith
@@ -77,6 +79,10 @@ func (m *Machine) See(view duty.View) {
 	if changed {
 		m.Rejudge()
 	}
+}
+
+func (m *Machine) reviewParents() (changed bool) {
+	return m.parents.review(m.View.Own, m.Round(), &m.Voters, m.Awaited(m.lateFrom()))
 }
 
 // Receive implements agreement.Rules.
@@ -121,9 +127,11 @@ func (m *Machine) Verdict(encoded []byte) qbft.Verdict {
 		return m.Withhold(qbft.Invalid, err)
 	}
 	switch why, _ := m.objection(value); {
+	case m.parents.lineageOf(value) == stale:
+		return m.Withhold(qbft.Barred, errStaleParent)
 	case why != nil:
 		return m.Withhold(qbft.Hearsay, why)
-	case outlined && m.doubtsParent(outline):
+	case m.parents.doubts(value):
 		return m.Withhold(qbft.Hearsay, errOtherParent)
 	case outlined && m.awaitsBody(outline), !m.View.FirstHand(value):
 		return qbft.Hearsay

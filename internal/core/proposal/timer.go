@@ -58,7 +58,9 @@ func (m *Machine) KeepTime() {
 		m.Relay(m.Consensus.Timeout())
 		m.timer.began = m.Now.Wall
 	}
-	m.reviewParents()
+	if m.reviewParents() {
+		m.Rejudge()
+	}
 	m.heedGoAhead()
 	m.followConsensus()
 	m.WakeAt(m.expiry())
@@ -275,6 +277,9 @@ func (m *Machine) leavesFor(why error, outline *duty.BidOutline) bool {
 	if m.leads() {
 		return outline.SelfBuilt() || !stuck
 	}
+	if errors.Is(why, duty.ErrUnchecked) && m.parents.mayLack(outline) {
+		return m.Consensus.Progress().Resigned
+	}
 	var outbid outbidError
 	mayBeLies := errors.Is(why, errLoneBid) || errors.As(why, &outbid) && outbid.members <= 2*m.Voters.F()
 	return m.Consensus.Progress().Resigned || !mayBeLies && !stuck
@@ -345,7 +350,7 @@ func proposalHop(p instance.Pace, trip time.Duration) time.Duration {
 	if trip == 0 {
 		trip = length / 16 // 250 ms
 	}
-	return min(max(trip, length/40), length/8) / 2 // a trip of 100 to 500 ms
+	return max(trip, length/40) / 2 // 100 ms at least. No cap: liars cannot raise a quorum's trip above an honest member's
 }
 
 // proposalMargin is for the work between messages: 80 ms of 4 s.

@@ -99,7 +99,7 @@ func (m *Machine) leaderIsBlameless() bool {
 	if errors.Is(why, errLoneBid) && !m.leads() {
 		why = nil // only the leader's passing fails the round
 	}
-	return why != nil || m.leaderPassed() || m.doubtsParent(outline) ||
+	return why != nil || m.leaderPassed() || m.parents.doubts(outline) ||
 		outline.BodySize() > blockbody.Large && !m.bothLarge(outline)
 }
 

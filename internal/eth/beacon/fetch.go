@@ -59,8 +59,13 @@ func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		if err := cmp.Or(chain.CheckFork(epoch), n.checkSameFork(chain, epoch)); err != nil {
 			return nil, err
 		}
-		if err := n.checkSyncIn(ctx, q.Slot); err != nil {
+		syncChecked := make(chan error, 1)
+		if q.Kind == duty.KindProposal && n.mayBeInSync() { // a block has no time to wait for that answer first
+			go func() { syncChecked <- n.checkSyncIn(ctx, q.Slot) }()
+		} else if err := n.checkSyncIn(ctx, q.Slot); err != nil {
 			return nil, err
+		} else {
+			close(syncChecked)
 		}
 		q := q
 		if q.Builder && !chain.RulesIn(epoch).SeparatePayload {
@@ -68,6 +73,9 @@ func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		}
 		r, parse := questionFor(q, chain.RulesIn(epoch))
 		body, header, err := n.call(ctx, r)
+		if err := <-syncChecked; err != nil {
+			return nil, err
+		}
 		if q.Kind == duty.KindPayloadAttestation && refusedWith(err, http.StatusNoContent) {
 			return nil, n.failed(r, duty.ErrNoBlock)
 		}
