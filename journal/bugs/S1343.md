@@ -1,6 +1,6 @@
 # S1343: an old disk whose clocks are all behind votes again
 
-**Status.** Narrowed by [the peers' clocks](../decisions/peer-clocks.md). Open for a member that is behind alone and needs no new plan, and listed under the [known issues](../../docs/limits.md#known-issues). With 2f peers as far behind it is not fixed either, and is a [stated assumption](../decisions/assumptions.md#one-of-each-members-clocks-is-right).
+**Status.** Fixed by [the peers' clocks](../decisions/peer-clocks.md) for a member that is behind alone. With 2f peers as far behind it cannot be fixed, and is a [stated assumption](../decisions/assumptions.md#one-of-each-members-clocks-is-right).
 
 **Found by.** A reader of the documents, as a way to slash with no marked test.
 
@@ -19,8 +19,6 @@ A TPM shows that the disk is old, but a member with an old disk must sign again 
 
 **The bound is tight.** Run 3 has f + 1 honest members behind alike. With fewer, any 2f others include one whose clock is right, and the rule holds. To ask for 2f + 1 would stop run 1. Only a source of time outside the committee could do more, such as a signed answer to a challenge from a public time service. It is one more clock, which run 3 can put back only by breaking its key, and one more thing without which nobody signs. It was not built.
 
-**What is open, and its fix.** The peers' clocks are asked only before a new plan. An image that has the plan and not the vote signs again, though every peer's clock is right. By reading, so do a proposal and a leanXMSS leaf, which go by the start slot alone. A second whole signature also needs an honest peer that is still in that slot.
-The fix is to place the start for each committee: the guard opens a slot for a validator only once 2f of its other members' clocks put the start before that slot. No signature is made without 2f others, so it should cost no duty.
-But the guard has one start slot for all validators, a peer that is a second ahead would cost a slot, and a peer of v0.3.1 whose token is lost cannot be asked. `model/clock.pml` has no peers. It was found too late in the day to build soundly.
+**The second fix.** At first the peers' clocks were asked only before a new plan. An image that had the plan and not the vote signed again, though every peer's clock was right, and so did a proposal and a leanXMSS leaf. The start is now [placed for each committee](../decisions/peer-clocks.md#found-plans-blocks-and-leaves).
 
-**Tests.** `TestAnOldDiskWhoseClocksAreAllBehindVotesOnce` and `TestAMemberWhoseClocksAreAllBehindPlansNoEpochThatItsPeersHadReached` pass, as does `TestARestoreWithEveryClockBehindLooksLikeAnEarlierStart`, which has replaced the marked test of run 3. Expected to fail: `TestAnOldDiskWhoseClocksAreAllBehindVotesOnceUnderAPlanThatItFinds`.
+**Tests.** `TestAnOldDiskWhoseClocksAreAllBehindVotesOnce`, `TestAnOldDiskWhoseClocksAreAllBehindVotesOnceUnderAPlanThatItFinds` and `TestAMemberWhoseClocksAreAllBehindPlansNoEpochThatItsPeersHadReached`, the seeds from 15,000,000,000, and `model/peerclocks`. `TestARestoreWithEveryClockBehindLooksLikeAnEarlierStart` has run 3.

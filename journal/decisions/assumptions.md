@@ -15,7 +15,7 @@ The new test builds both worlds, compares what the member can see, and shows tha
 |---|---|---|
 | [L964](../bugs/L964.md) | No program controls the copier, but a layout in which nothing moves towards the end serves every earlier size | Stays marked. The manual's promise of `tar` and `rsync` is withdrawn |
 | [S1891](../bugs/S1891.md) | The harm is a spec that changes, and a pool's cannot | Fixed where the pool's definition has a genesis time. Otherwise the peers' clocks now show it, and the rest is S1343 |
-| [S1343](../bugs/S1343.md), for one member alone | Its peers' clocks show the truth, and are asked only before a new plan | Stays marked |
+| [S1343](../bugs/S1343.md), for one member alone | Its peers' clocks show the truth, and were asked only before a new plan | [Fixed](peer-clocks.md#found-plans-blocks-and-leaves) |
 | [S1890](../bugs/S1890.md) | A member need not learn that its claim is taken, if it must keep learning that it is not | Stays marked |
 
 ## A TPM goes only forwards
@@ -89,9 +89,9 @@ The bug's file names a narrowing: refuse while f + 1 others report a higher sour
 A part of [S1343](../bugs/S1343.md). **Worlds.** A member restarts in slot 48. Or it has voted in slot 55, and is restored with its clock, its node's and those of 2f peers all back in slot 48. The last peer is dead or cut off.
 
 **Check.** The chain's blocks would show the time, but a node that has gone back too has none. Nothing else that a member hears is newer than its clocks, and to wait for the last peer breaks the promise of duties. The argument holds for that many wrong clocks.
-It does not hold for one member that is behind alone. [The peers' clocks](peer-clocks.md) stop its new plans, but not a plan that it finds, nor a block. That has a fix, so S1343 stays marked for it.
+It does not hold for one member that is behind alone. [The peers' clocks](peer-clocks.md) stop its plans, votes, blocks and leaves.
 
-**Defences.** Every node's clock has a veto, a block from the future counts as a start, and a new plan needs 2f peers' clocks.
+**Defences.** Every node's clock has a veto, a block from the future counts as a start, and a plan, a vote, a block and a leaf need 2f peers' clocks.
 
 **Test.** `TestARestoreWithEveryClockBehindLooksLikeAnEarlierStart` compares the disks byte for byte, and the clocks.
 

@@ -6,11 +6,10 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
-// Each of these breaks an assumption. In the marked ones, an honest member then signs a conflict.
+// Each of these breaks an assumption. The member must still sign no conflict.
 
 func (o *operator) expectNoSecondVote(s duty.Slot) {
 	o.t.Helper()
@@ -23,8 +22,8 @@ func (o *operator) expectNoSecondVote(s duty.Slot) {
 // So many of its three peers are as far behind, or lie.
 func (o *operator) startBehind(image *memdisk.Disk, behind time.Duration, alike cluster.OperatorID) {
 	o.wallAhead, o.nodes[0].ahead, o.frozen = -behind, -behind, behind
+	o.awaitsPeers = true
 	o.start(image)
-	o.Clock.AwaitPeers()
 	for peer := range cluster.OperatorID(3) {
 		if peer < alike {
 			o.hearsClock(2+peer, -behind)
@@ -53,7 +52,6 @@ func TestAnOldDiskWhoseClocksAreAllBehindVotesOnce(t *testing.T) {
 
 // The image has the plan, and not the vote. Every peer's clock is right.
 func TestAnOldDiskWhoseClocksAreAllBehindVotesOnceUnderAPlanThatItFinds(t *testing.T) {
-	known.Bug(t, "S1343", "it may vote again in epoch 5")
 	o := owner(t, 51)
 	o.plans(55, 4)
 	old := o.image()

@@ -1,12 +1,15 @@
 package recovery_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // hearsClock has a peer tell a clock that is so far ahead of the true time.
@@ -59,4 +62,89 @@ func TestReportsStandInForClocksThatWereLost(t *testing.T) {
 	o.runTo(59, time.Second)
 	report()
 	o.allows(59, 4, nil)
+}
+
+func (o *operator) allowsBlock(s duty.Slot, want error) {
+	o.t.Helper()
+	expect(o.t, fmt.Sprint("a block of slot ", s), o.Guard.Allows(o.validator(0), s, duty.Header{Slot: s}), want)
+}
+
+// restartedAt returns a member that has planned a vote in slot 56, and has started again at a moment of slot 55.
+func restartedAt(t *testing.T, into time.Duration) *operator {
+	o := owner(t, 51)
+	o.plans(56, 4)
+	o.runTo(55, into)
+	o.awaitsPeers = true
+	o.start(o.image())
+	return o
+}
+
+func TestAFoundPlanAndABlockWaitFor2fPeersClocks(t *testing.T) {
+	o := restartedAt(t, midSlot)
+	o.hearsClock(2, 0)
+	o.hearsClock(o.self, 0)
+	o.hearsClock(9, 0)
+	o.allows(56, 4, slashing.ErrAwaitingClocks)
+	o.allowsBlock(59, slashing.ErrAwaitingClocks)
+
+	o.hearsClock(3, 2*o.chain.SlotLength) // it puts our start in slot 57
+	o.allows(56, 4, slashing.ErrAwaitingClocks)
+	o.allowsBlock(57, slashing.ErrAwaitingClocks)
+	o.allowsBlock(58, nil)
+
+	o.hearsClock(4, 0)
+	o.allows(56, 4, nil)
+	o.allowsBlock(56, nil)
+
+	o.stall(2 * time.Second) // the words outlive a start
+	o.run(time.Second)
+	o.allowsBlock(57, nil)
+}
+
+func TestAPeerThatIsASecondAheadCostsNoSlot(t *testing.T) {
+	for into := midSlot; into < decimalChain.SlotLength; into += 50 * ms {
+		o := restartedAt(t, into)
+		o.hearsClock(2, 0)
+		o.hearsClock(3, time.Second)
+		o.run(2 * time.Second)
+		o.allowsBlock(o.State().StartSlot+1, nil)
+	}
+}
+
+func TestStampsStandInForClocksThatWereLost(t *testing.T) {
+	o := restartedAt(t, time.Second)
+	o.hearsClock(2, 0)
+	stamp := func(ahead time.Duration, about duty.Slot) {
+		o.do(func() { o.HearStamp(3, o.now.Add(ahead), about) })
+	}
+	slot := o.chain.SlotLength
+	for range 2 {
+		stamp(0, 57) // by another genesis
+		o.run(300 * ms)
+	}
+	stamp(0, 55) // these two may have waited for the link
+	stamp(0, 55)
+	o.allowsBlock(59, slashing.ErrAwaitingClocks)
+	stamp(2*slot, 57)
+	o.run(300 * ms)
+	stamp(0, 55)
+	o.allowsBlock(57, slashing.ErrAwaitingClocks)
+	o.allowsBlock(58, nil)
+
+	// The peer's clock is put right. It cannot say so, but its stamps do after our next start.
+	o.stall(2 * time.Second)
+	for range 2 {
+		o.run(300 * ms)
+		stamp(0, 55)
+	}
+	o.allows(56, 4, nil)
+}
+
+// By its own clocks the member starts in epoch 4, so 3 would be its lowest source.
+func TestAnOldDiskWhoseClocksAreAllBehindSurroundsNoVote(t *testing.T) {
+	o := restoredBehind(t, 1)
+	o.runTo(67, time.Second) // which is slot 60 by its clocks
+	o.refuses(65, 3)
+	expect(t, "the lowest source that it reports", o.report().Reports[0].LowestSource, 4)
+	o.plans(65, 4)
 }

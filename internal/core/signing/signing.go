@@ -229,7 +229,8 @@ func (m *Machine) takeRefusal(set *partialSet, r *slashing.SignResult) Next {
 	m.Counters.Refused++
 	m.scheme.refused()
 	set.err = r.Err
-	lacksPlan := errors.Is(r.Err, slashing.ErrAwaitingPlan) || errors.Is(r.Err, slashing.ErrOffPlan)
+	lacksPlan := errors.Is(r.Err, slashing.ErrAwaitingPlan) || errors.Is(r.Err, slashing.ErrOffPlan) ||
+		errors.Is(r.Err, slashing.ErrAwaitingClocks)
 	if lacksPlan && !set.replanned {
 		m.unplanned = append(m.unplanned, r.SignRequest)
 		return AskAgain // the plan may have come while the signer's answer was on its way

@@ -82,6 +82,8 @@ func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, 
 		return nil, ErrAwaitingPlan
 	case s < g.lanesFrom:
 		return nil, ErrClosed
+	case s >= g.firstOpen && s < g.firstOpenFor(v):
+		return nil, ErrAwaitingClocks
 	}
 	return g.ownLeaves(v, s, lane, turn)
 }

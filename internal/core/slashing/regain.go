@@ -37,9 +37,9 @@ type tenure struct {
 	inherited  bool       // from the generation before
 
 	// A start forgets the rest.
-	heard    [txmss.Members]duty.Slot // the slot of each seat's latest word
-	words    map[uint32]uint8         // by leaf, a bit for each seat that has given its word
-	regained map[uint32]bool          // shared with the generations before, back to seatedFrom
+	heard    [txmss.Members][2]duty.Slot // the slot of each seat's latest word that has counted, by leadOf
+	words    map[uint32]uint8            // by leaf, a bit for each seat that has given its word
+	regained map[uint32]bool             // shared with the generations before, back to seatedFrom
 }
 
 // NoteSeats has each generation take over the tenure of the one just before it, if we had a seat in that.
@@ -81,7 +81,7 @@ func (g *Guard) forgetWords() {
 
 // tenureBegins returns the first slot for which no other process can have signed from our seat.
 func (g *Guard) tenureBegins(v *cluster.Validator) duty.Slot {
-	return max(g.firstOpen, g.chain.FirstSlot(g.tenureOf(v).seatedFrom))
+	return max(g.firstOpenFor(v), g.chain.FirstSlot(g.tenureOf(v).seatedFrom))
 }
 
 func (g *Guard) bornInTenure(v *cluster.Validator, born uint64) bool {
@@ -100,11 +100,18 @@ func (g *Guard) ownLeaves(v *cluster.Validator, s duty.Slot, lane txmss.Lane, tu
 	return leaves, err
 }
 
-// wordsCountFrom returns the first slot in which nobody signs a message that could have been signed before our tenure.
-// A block and an envelope are signed in their own slot only. What prepares for a block is signed again, up to its slot.
-func (g *Guard) wordsCountFrom(v *cluster.Validator, kind duty.Kind) duty.Slot {
-	begins := g.tenureBegins(v)
-	if begins == math.MaxUint64 || kind == duty.KindProposal || kind == duty.KindEnvelope {
+// leadOf is 0 for a block and an envelope, which are signed in their own slot only.
+// It is 1 for what prepares for a block, which is signed again up to the block's slot.
+func leadOf(kind duty.Kind) int {
+	if kind == duty.KindProposal || kind == duty.KindEnvelope {
+		return 0
+	}
+	return 1
+}
+
+// wordsCountFrom returns the first slot in which nobody signs a message that could have been signed before a tenure began.
+func (g *Guard) wordsCountFrom(begins duty.Slot, kind duty.Kind) duty.Slot {
+	if begins == math.MaxUint64 || leadOf(kind) == 0 {
 		return begins
 	}
 	return begins + slices.Max(g.chain.PreparationLeads())
@@ -115,7 +122,7 @@ func (g *Guard) wordsCountFrom(v *cluster.Validator, kind duty.Kind) duty.Slot {
 func (g *Guard) GiveLeafWord(v *cluster.Validator, s duty.Slot) (word LeafWord) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s < g.firstOpen || !g.cleared(v) || !g.inGeneration(v, s, duty.Header{Slot: s}) {
+	if s < g.firstOpenFor(v) || !g.cleared(v) || !g.inGeneration(v, s, duty.Header{Slot: s}) {
 		return word
 	}
 	word.Slot, g.lanesFrom = s, max(g.lanesFrom, s)
@@ -137,13 +144,13 @@ func (g *Guard) HearLeafWord(v *cluster.Validator, self, from txmss.Seat, word L
 	unused := slices.Sorted(slices.Values(word.Unused))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	t := g.tenureOf(v)
-	t.heard[from] = max(t.heard[from], word.Slot)
+	t, begins := g.tenureOf(v), g.tenureBegins(v)
 	for kind, lane := range lanes {
-		if word.Slot < g.wordsCountFrom(v, kind) {
+		if word.Slot < g.wordsCountFrom(begins, kind) || begins == math.MaxUint64 {
 			continue
 		}
-		older, _ := v.Izar.Layout.LaneLeaves(lane, uint64(g.chain.EpochOf(g.tenureBegins(v))), 0) // none while we are closed
+		t.heard[from][leadOf(kind)] = max(t.heard[from][leadOf(kind)], word.Slot)
+		older, _ := v.Izar.Layout.LaneLeaves(lane, uint64(g.chain.EpochOf(begins)), 0)
 		for _, leaf := range older {
 			if _, named := slices.BinarySearch(unused, leaf.Leaf); !named || t.regained[leaf.Leaf] {
 				continue
@@ -161,10 +168,14 @@ func (g *Guard) HearLeafWord(v *cluster.Validator, self, from txmss.Seat, word L
 func (g *Guard) WantsLeafWord(v *cluster.Validator, from txmss.Seat, s duty.Slot) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	t, begins := g.tenureOf(v), g.tenureBegins(v)
+	if begins == math.MaxUint64 { // the peers' clocks may yet come before their words
+		begins = max(g.firstOpen, g.chain.FirstSlot(t.seatedFrom))
+	}
 	for kind, lane := range lanes {
 		_, born, err := v.Izar.Layout.LaneLeaf(lane, uint64(g.chain.EpochOf(s)))
-		first := g.wordsCountFrom(v, kind)
-		if err == nil && !g.bornInTenure(v, born) && g.tenureOf(v).heard[from] < first && first <= s {
+		first := g.wordsCountFrom(begins, kind)
+		if err == nil && g.chain.FirstSlot(duty.Epoch(born)) < begins && t.heard[from][leadOf(kind)] < first && first <= s {
 			return true
 		}
 	}

@@ -87,3 +87,26 @@ func TestOnlyAMemberThatStaysKeepsItsLeaves(t *testing.T) {
 	r.hears(120, []uint32{21}, 1, 2, 3)
 	r.offers(propose(0, 120, 1), 21)
 }
+
+// By our own clocks we start before the second period, and by the peers' in slot 82.
+func TestALeafThatIsOlderThanOurStartByThePeersClocksMustBeRegained(t *testing.T) {
+	r := newLeafRig(t)
+	r.guard.OpenWithPeers(76)
+	r.guard.LeaveFrom(r.validator.Operators[1], 76)
+	r.sign(slashing.ErrAwaitingClocks, r.at(23, 1, prefer(80, 1)))
+	r.says(81)
+	r.hears(83, []uint32{21}, 1, 2, 3)
+	if r.guard.HasEachLane(r.validator, 83) {
+		t.Error("it has its leaves")
+	}
+
+	r.guard.LeaveFrom(r.validator.Operators[2], 83)
+	r.sign(slashing.ErrNoLeaf, r.at(21, 1, propose(0, 83, 1)))
+	r.hears(82, []uint32{21}, 1, 2, 3)
+	r.offers(propose(0, 83, 1))
+	if !r.guard.WantsLeafWord(r.validator, 1, 84) {
+		t.Error("it does not ask again for the words that came too soon")
+	}
+	r.hears(84, []uint32{21}, 1, 2, 3)
+	r.sign(nil, r.at(21, 1, propose(0, 84, 1)))
+}

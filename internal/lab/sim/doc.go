@@ -35,10 +35,12 @@
 //     epochs, with real leanXMSS keys, and half of the runs reach their second period. No leaf may be used twice.
 //   - 13,000,000,000: the faults of the range from 4,000,000,000, and waves of restarts. Each operator has a keeper,
 //     which outlives most kills and proves what starts it can. It is simulated where its proof enters the driver.
+//   - 15,000,000,000: one member is restored with its clock and its node's behind, and sees no block. Liars tell clocks
+//     that bear out any start, or none. In every range the members tell each other their clocks.
 //
-// A quarter of the seeds, and half of those in the ranges from 3, 4, 8 and 13,000,000,000 and of the odd ones from
+// A quarter of the seeds, and half of those in the ranges from 3, 4, 8, 13 and 15,000,000,000 and of the odd ones from
 // 7,000,000,000, switch consensus off: each member signs whatever its own node shows, so only the plans and the store
-// prevent a slashing. Each operator has one to three beacon nodes, and always one clock that is right. A snapshot may
+// prevent a slashing. Each operator has one to three beacon nodes, and one clock that is right, but for that member. A snapshot may
 // keep its old time. The check `unnoticed` holds each to the promised bound. Below 8,000,000,000 a snapshot is away for
 // over a second while a new process runs, and nothing that it does is excused. From there on it may be of any age, and
 // counts as Byzantine if it acts before it notices. Memory cannot be copied, so a second process that started an epoch

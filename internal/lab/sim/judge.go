@@ -26,6 +26,7 @@ const (
 	SecondPlan    Check = "second-plan"     // two images of an honest operator wrote different plans for one validator and epoch
 	BeforeItsSlot Check = "before-its-slot" // a partial left more than a skew before its slot truly began
 	EarlyStart    Check = "early-start"     // a process placed its start before the slot that held its true launch plus a skew
+	SlotAgain     Check = "slot-again"      // a partial left for a slot that had begun well before the launch, whatever the member's own clocks showed
 	Unnoticed     Check = "unnoticed"       // a resumed snapshot began a slot, though it was old enough that it had to notice
 	WrongTarget   Check = "wrong-target"    // an attestation named another target than the chain's, and too few members had an excuse
 	WrongSource   Check = "wrong-source"    // likewise, another source epoch
@@ -39,7 +40,7 @@ const (
 // Checks lists them all.
 var Checks = []Check{
 	Slashable, Overlap, DoublePartial, ReusedLeaf, NotDurable, OutsideWindow, SecondPlan, BeforeItsSlot, EarlyStart,
-	Unnoticed, WrongTarget, WrongSource, WrongHead, Disagreement, Missed, Overslept, Crash,
+	SlotAgain, Unnoticed, WrongTarget, WrongSource, WrongHead, Disagreement, Missed, Overslept, Crash,
 }
 
 // Violation is a failed check.

@@ -136,7 +136,7 @@ func (p *process) observeDecision(requests []slashing.SignRequest) {
 // observeStart wants a start slot that covers all that an earlier process can have taken for begun.
 func (p *process) observeStart() {
 	state := p.honest.State()
-	if state.Placed && p.world.Start(state.StartSlot+1) <= p.launched+maxSkew && !p.byzantine[uint32(p.id)] {
+	if state.Placed && p.world.Start(state.StartSlot+1) <= p.launched+maxSkew && !p.byzantine[uint32(p.id)] && !p.isAllBehind() {
 		p.violate(EarlyStart, "operator %d was launched at %v, and placed its start in slot %d", p.id, p.launched, state.StartSlot)
 	}
 }
@@ -213,7 +213,7 @@ func (p *process) observeSigning(seats *cluster.Cluster, vault *sharedb.Contents
 func reasonOf(err error) string {
 	for reason, cause := range map[string]error{
 		"conflict": slashing.ErrConflict, "fenced": slashing.ErrAwaitingPlan, "off plan": slashing.ErrOffPlan, "slot closed": slashing.ErrClosed, "out of term": slashing.ErrOutsideGeneration,
-		"late": slashing.ErrLate, "store failed": slashing.ErrStore,
+		"late": slashing.ErrLate, "store failed": slashing.ErrStore, "awaits clocks": slashing.ErrAwaitingClocks,
 	} {
 		if errors.Is(err, cause) {
 			return reason
@@ -259,6 +259,7 @@ func (p *process) observeRelease(id wire.Instance, m duty.Message, states []sign
 	if early := p.world.Start(id.Slot) - p.now; early > maxSkew && !p.byzantine[uint32(p.id)] {
 		p.violate(BeforeItsSlot, "operator %d released a partial %v before slot %d truly began", p.id, early, id.Slot)
 	}
+	p.observeSlotIsNew(id.Slot)
 	p.trigger(afterRelease, p.weather.Delay)
 	durable, err := slashing.Read(p.volume.Durable())
 	for _, made := range states {

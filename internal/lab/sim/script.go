@@ -20,6 +20,7 @@ type script struct {
 	consensusOff bool            // members sign whatever they are shown
 	mixedFleet   bool            // the even operators have announced no frame, as v0.3.1
 	lostBlocks   []time.Duration // the starts of the slots in which our own block never becomes the head
+	allBehind    uint32          // the operator that is restored with all of its clocks behind, or 0
 	diskFailures float64         // share of the operations that fail on a full disk
 }
 
@@ -107,6 +108,8 @@ func drawScript(seed uint64) *script {
 		a.writeFinality(target)
 	case inRange(seed, firstKeeperSeed):
 		a.writeKeepers(target)
+	case inRange(seed, firstBehindSeed):
+		a.writeBehind(target)
 	case drawsFrom(seed, firstClockSeed):
 		a.writeClocks(target)
 	case drawsFrom(seed, firstRestoreSeed):
@@ -132,7 +135,7 @@ func drawScript(seed uint64) *script {
 // The seeds come in ranges of one length, and each range draws its own kinds of trouble.
 const (
 	rangeLength = 1_000_000_000
-	ranges      = firstKeeperSeed/rangeLength + 1
+	ranges      = firstBehindSeed/rangeLength + 1
 )
 
 // inRange reports whether a seed is in the range that begins at first.
@@ -141,7 +144,7 @@ func inRange(seed, first uint64) bool { return seed >= first && seed < first+ran
 // aimed reports whether a seed is in a range that attacks the recovery, with small committees and no extra duties.
 func aimed(seed uint64) bool {
 	return drawsFrom(seed, firstClockSeed) || drawsFrom(seed, firstRestoreSeed) ||
-		inRange(seed, firstFinalitySeed) || inRange(seed, firstKeeperSeed)
+		inRange(seed, firstFinalitySeed) || inRange(seed, firstKeeperSeed) || inRange(seed, firstBehindSeed)
 }
 
 // writeMixture draws from every kind of trouble.

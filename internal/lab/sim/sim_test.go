@@ -71,6 +71,14 @@ func TestPromisesHoldUnderWrongClocks(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhenARestoredMembersClocksAreAllBehind(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	if total := runSeeds(t, firstBehindSeed, 12, 1); total.Faults["clock"] == 0 || total.Baits == 0 || total.Required == 0 {
+		t.Errorf("these seeds test too little:\n%v", total)
+	}
+}
+
 func TestPromisesHoldWhateverIsRestored(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -14,6 +14,12 @@ import (
 // viewingTime is how long the views take to come.
 const viewingTime = 50 * time.Millisecond
 
+func (p *process) noteStart(start recovery.Start) {
+	if p.checkStart(start); start.Number > 1 {
+		p.greet()
+	}
+}
+
 // checkStart plays a log that shows the least that it may: each switch for which a member has promised a limit up to
 // the epoch after the start. All peers have the same view.
 func (p *process) checkStart(start recovery.Start) {

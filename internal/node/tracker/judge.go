@@ -60,6 +60,8 @@ func (e *entry) explain() (Reason, error) {
 		return ClockWrong, nil
 	case f.Closed, errors.Is(f.Refusal, slashing.ErrClosed):
 		return Starting, nil
+	case errors.Is(f.Refusal, slashing.ErrAwaitingClocks):
+		return Starting, f.Refusal
 	case errors.Is(f.Refusal, slashing.ErrAwaitingPlan):
 		return Fenced, f.Refusal
 	case errors.Is(f.Refusal, slashing.ErrOffPlan):
