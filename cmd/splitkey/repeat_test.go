@@ -110,7 +110,7 @@ func (s *shell) readBesideAWriter(key string) {
 	lock, err := disk.Lock("p")
 	s.must(err)
 	for _, reader := range []string{
-		"status", "status --load", "scorecard", "labels", "policy " + key, "payer", "withdrawal-address",
+		"status", "status --load", "scorecard", "waves", "labels", "policy " + key, "payer", "withdrawal-address",
 		"rebalance --dry-run", "log", "settings list", "izar plan", "izar check",
 	} {
 		s.script("pool " + reader + " --dir p")

@@ -259,8 +259,8 @@ func rebalanceCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rebalance",
 		Short: "Move seats until the committees keep to the labels, and the operators' loads are even",
-		Long: `Fix each committee in which too many members share a label. Take seats from operators that are over their
-capacity. Then move seats from the most loaded operators to the least loaded, such as new ones.
+		Long: `Fix each committee in which too many members share a label or a colour. Take seats from operators that are
+over their capacity. Then move seats from the most loaded operators to the least loaded, such as new ones.
 A validator with a silent member, or with a change under way, is passed over.` + aboutResharing,
 		Example: "  splitkey pool rebalance --dry-run\n  splitkey pool rebalance --guardian /media/usb/guardian.vault",
 		Args:    cobra.NoArgs,
@@ -268,10 +268,17 @@ A validator with a silent member, or with a change under way, is passed over.` +
 	// Shows the result before any share moves. Off, since it then rebalances nothing. Turn it on before a large
 	// rebalancing. Its gain was not measured: journal/decisions/placement-by-the-pool.md.
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the loads that would result, and change nothing")
+	// Brings an upgrade from about a hundred waves to four. Off, since it reshares most validators of a pool that has no
+	// colours yet. Turn it on once, well before an upgrade: journal/decisions/colours.md.
+	cmd.Flags().BoolVar(&o.toColours, "colours", false,
+		"bring a pool that has no colours to four, which reshares most of its validators")
 	o.resharingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.onlyReads = *dryRun
 		return o.withOperators(cmd, nil, func(ctx context.Context, p openPool, _ []cluster.OperatorID) error {
+			if o.toColours && p.ReadLog(ctx) == nil && p.Colouring().TooFew { // the rebalance itself says what is wrong with the log
+				return fmt.Errorf("nothing was changed: %v", p.Colouring())
+			}
 			if *dryRun {
 				return p.previewRebalance(ctx)
 			}

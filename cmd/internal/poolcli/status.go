@@ -145,6 +145,7 @@ func (p openPool) printReport(report *watch.Report) {
 		cli.Say(p.cmd,
 			"Every member answers and holds its share, and all have confirmed that their old shares are erased.")
 	}
+	p.printFleet(report)
 	p.printTPMs(report.Operators)
 	p.printDeparted(report.Departed)
 	for _, finding := range report.Findings {

@@ -33,6 +33,7 @@ var rows = []row{
 	{line: "payer", want: []string{"account=PAYER"}},
 	{line: "status --load", want: []string{"validators=2"}},
 	{line: "scorecard"},
+	{line: "waves", want: []string{"waves.#=4", "colours.too_few_operators=true"}},
 	{line: "settings list", want: []string{"validators.#=2"}},
 	{line: "report --from 0 --to 0", code: cli.Gaps},
 	{line: "plan --validators 1 --batch one --committee OP1,OP2,OP3,OP4", want: []string{"validators.#=1"}},

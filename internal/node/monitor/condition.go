@@ -16,6 +16,7 @@ const mostDisputes = 256
 // Condition returns what the operator tells a pool of itself and of its peers. The peers have their local ids.
 // Anybody who knows the pool's id may ask, so the concerns have their names only, and no warning is among them.
 // A fork that the build lacks is told with its date: the release gives that away already.
+// The operator adds the state of its backup, which says nothing of where that lies.
 func (s Snapshot) Condition() (c keyapi.Condition) {
 	r := s.review()
 	for _, concern := range r.Problems {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/typed"
@@ -17,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/addressbook"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/logkeeper"
@@ -287,7 +290,28 @@ func NoteBackup(dir string, contents *sharedb.Contents) error {
 	for _, h := range contents.IzarKeys() {
 		note = fmt.Appendf(note, "%x\n", h.Certificate.Key[:])
 	}
-	return disk.Save(filepath.Join(dir, BackupNoteFile), note)
+	return cmp.Or(disk.Save(filepath.Join(dir, BackupNoteFile), note), dateBackup(dir, time.Now()))
+}
+
+// dateBackup notes when the last backup was made. That is the time of the note's file, as for every earlier release.
+func dateBackup(dir string, made time.Time) error {
+	return os.Chtimes(filepath.Join(dir, BackupNoteFile), made, made)
+}
+
+// describeBackup returns what a pool learns of the last backup.
+func describeBackup(dir string, isNeeded bool) (_ keyapi.BackupState, minutes uint32) {
+	note, err := os.Stat(filepath.Join(dir, BackupNoteFile))
+	switch {
+	case err != nil && isNeeded:
+		return keyapi.BackupMissing, 0
+	case err != nil:
+		return keyapi.BackupNeedless, 0
+	}
+	minutes = uint32(max(0, time.Since(note.ModTime())/time.Minute))
+	if isNeeded {
+		return keyapi.BackupOutdated, minutes
+	}
+	return keyapi.BackupCurrent, minutes
 }
 
 func forgetBackup(dir string) error { return os.RemoveAll(filepath.Join(dir, BackupNoteFile)) }

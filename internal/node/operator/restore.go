@@ -170,5 +170,10 @@ func (r Restoration) saveSettings(backup *sharedb.Contents, config *Config) erro
 			}
 		}
 	}
-	return errors.Join(manifest.Save(r.path(RecordFile), LatestRecord(r.Dir, backup)), NoteBackup(r.Dir, backup))
+	file, err := os.Stat(r.Backup)
+	if err != nil {
+		return err
+	}
+	return errors.Join(manifest.Save(r.path(RecordFile), LatestRecord(r.Dir, backup)),
+		NoteBackup(r.Dir, backup), dateBackup(r.Dir, file.ModTime()))
 }

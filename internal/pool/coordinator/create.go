@@ -54,6 +54,9 @@ func (p *Pool) Assess() placement.Assessment {
 	return pool.Assess(pool.Committees())
 }
 
+// Colouring says how well the pool's committees keep to the colours.
+func (p *Pool) Colouring() placement.Colouring { return p.view().Colouring() }
+
 // Plan stores a plan with one new validator for each committee. Create then has it mandated, and makes the keys.
 func (p *Pool) Plan(committees [][]cluster.OperatorID, options planner.ValidatorOptions) error {
 	if err := p.CheckHotKey(); err != nil {

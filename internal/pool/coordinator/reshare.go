@@ -102,7 +102,7 @@ func (p *Pool) PreviewRebalance(ctx context.Context) (planner.Rebalancing, error
 
 func (c *command) rebalancing() planner.Rebalancing {
 	c.rollCall()
-	return c.planner().Rebalance()
+	return c.planner().Rebalance(c.options.ToColours)
 }
 
 // Rebalance reshares the validators that placement.Rebalance gives other members. It also returns how many validators

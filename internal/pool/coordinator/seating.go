@@ -25,6 +25,7 @@ type seatNotes struct {
 	passedOver map[cluster.OperatorID]error             // the operators that were silent when it chose
 	needed     []cluster.OperatorID                     // the members of a plan that cannot do without all of those
 	lacksFlags bool                                     // it has kept a silent member, since it does not know whether that was named
+	uncoloured error                                    // why its new committees do not keep to the colours
 }
 
 // exchange is a committee in the place of that of a plan or a mandate. With no from, it is an earlier mandate's own.
@@ -164,6 +165,9 @@ func (p *Pool) Reseated() (lines []string) {
 	if p.last.seating.lacksFlags {
 		lines = append(lines, "this folder does not know the plan's --committee and --leave-out, so it exchanges no silent member "+
 			"until you repeat that `splitkey pool plan`")
+	}
+	if why := p.last.seating.uncoloured; why != nil {
+		lines = append(lines, fmt.Sprintf("the new committees do not keep to the colours, so an upgrade may take more than four waves: %v", why))
 	}
 	counts := map[string]int{}
 	for _, e := range p.last.seating.exchanges {

@@ -21,6 +21,7 @@ type Assessment struct {
 	Shared     []SharedCause  `json:"shared"`       // the labels that more than f members of a committee have
 	One        Failure        `json:"worst_of_one"` // cause
 	Two        Failure        `json:"worst_of_two"` // causes at once
+	Colours    *Colouring     `json:"colours,omitempty"`
 }
 
 // Failure is what happens if all operators with some labels, or some single operators, fail together.
@@ -197,12 +198,18 @@ func (r Assessment) String() string {
 		for _, l := range o.allLabels() {
 			labels = append(labels, l.String())
 		}
+		if o.Colour != "" {
+			labels = append(labels, "("+string(o.Colour)+")")
+		}
 		fmt.Fprintf(table, "%v\t%d\t%d\t%s\n", o, o.Seats, o.Capacity, strings.Join(labels, " "))
 	}
 	_ = table.Flush() // a Builder never fails
 	if r.Validators > 0 {
 		fmt.Fprintf(&b, "\nOf %d validators on %d operators:\n", r.Validators, len(r.Load))
 		fmt.Fprintf(&b, "  the worst single failure is %v\n  the worst double failure is %v\n", r.One, r.Two)
+	}
+	if r.Validators > 0 && r.Colours != nil {
+		fmt.Fprintf(&b, "  %v\n", r.Colours)
 	}
 	for _, shared := range r.Shared {
 		fmt.Fprintf(&b, "  %v\n", shared)

@@ -1,8 +1,9 @@
 // Package placement chooses the operators of each committee. It keeps within their capacity, spreads the seats
 // evenly, and lets no more than f members of a committee share a hard label, so that no provider can stop it.
-// It spreads a soft label as thinly as the operators and their capacities allow.
+// It spreads a soft label as thinly as the operators and their capacities allow. Where there is room, it keeps the
+// committees to four colours, which are the waves of an upgrade.
 //
-// It has no clock, file or randomness of its own.
+// It has no clock or file, and the same arguments give the same result.
 package placement
 
 import (
@@ -24,7 +25,8 @@ type Operator struct {
 	Seats    int                `json:"seats"`  // taken already
 	Labels   map[string]string  `json:"labels"` // the hard ones
 	Soft     map[string]string  `json:"soft"`   // the other labels
-	Failing  bool               `json:"-"`      // it is the first to lose its seat when a committee shrinks
+	Colour   Colour             `json:"colour,omitempty"`
+	Failing  bool               `json:"-"` // it is the first to lose its seat when a committee shrinks
 
 	// While ChooseCommittees runs: how many seats it has given this operator, and how many are its part of the request.
 	gained, quota int
@@ -77,13 +79,20 @@ func setQuotas(ops []Operator, sizes []int, rng *rand.Rand) {
 	}
 }
 
-// ChooseCommittees returns a committee, sorted, for each of the sizes. It does not change ops.
+// ChooseCommittees returns a committee, sorted, for each of the sizes. It does not change ops, or heed their colours.
 func ChooseCommittees(ops []Operator, sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, error) {
+	return chooseCommittees(ops, sizes, false, rng)
+}
+
+func chooseCommittees(ops []Operator, sizes []int, inColours bool, rng *rand.Rand) ([][]cluster.OperatorID, error) {
 	withRoom := slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return o.freeSeats() == 0 })
 	setQuotas(withRoom, sizes, rng)
 	r := newRoster(slices.Clone(withRoom))
 	if err := r.checkFeasible(sizes); err != nil {
 		return nil, err
+	}
+	if inColours {
+		r.heedColours(nobody)
 	}
 	r.loosenToFit(sizes)
 	for {
@@ -122,6 +131,7 @@ func (r *roster) seat(sizes []int, rng *rand.Rand) ([][]cluster.OperatorID, erro
 // Refit returns a committee of the given size, sorted, and counts its new members' seats in ops. If keep fits, all
 // of it stays, whatever its labels. Otherwise as many stay as the labels allow. The preferred come first among those
 // who stay and among those who join. To keep an operator out, leave it out of ops or give it no capacity.
+// Those who join keep to the colours if they can.
 func Refit(
 	ops []Operator, keep []cluster.OperatorID, size int, preferred []cluster.OperatorID, rng *rand.Rand,
 ) ([]cluster.OperatorID, error) {
@@ -152,20 +162,25 @@ func Refit(
 		return append(first, rest...)
 	}
 	candidates := preferredFirst(joining)
-	var members []int
+	var sound []int
 	if len(staying) > size {
 		staying, candidates = nil, append(preferredFirst(staying), candidates...)
-		sound := slices.DeleteFunc(slices.Clone(candidates), func(o int) bool { return ops[o].Failing })
-		members = r.completeThinly(nil, size, sound, rng)
-		candidates = append(sound, slices.DeleteFunc(candidates, func(o int) bool { return !ops[o].Failing })...)
+		sound = slices.DeleteFunc(slices.Clone(candidates), func(o int) bool { return ops[o].Failing })
+		candidates = slices.Concat(sound, slices.DeleteFunc(candidates, func(o int) bool { return !ops[o].Failing }))
 	}
 	if lacking := size - len(staying) - len(candidates); lacking > 0 {
 		return nil, fmt.Errorf("a committee of %d lacks %d of its members, "+
 			"since no other operator that may join has a free seat: add operators or capacity", size, lacking)
 	}
-	if members == nil {
-		members = r.completeThinly(staying, size, candidates, rng)
-	}
+	members := r.inColours(size, func() (members []int) {
+		if sound != nil {
+			members = r.completeThinly(nil, size, sound, rng)
+		}
+		if members == nil {
+			members = r.completeThinly(staying, size, candidates, rng)
+		}
+		return members
+	})
 	if members == nil {
 		kept := slices.DeleteFunc(slices.Clone(ops), func(o Operator) bool { return !slices.Contains(keep, o.ID) })
 		return nil, fmt.Errorf("starting from %v, %w", kept, errNoCommittee(size))

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +12,7 @@ import (
 
 // Rebalance returns new members, sorted, for those of the committees that should change, by their places in the list.
 //
-// It first fixes the committees in which too many members share a label. Then it takes seats from operators that are
+// It first fixes the committees in which too many members share a label or a colour. Then it takes seats from operators that are
 // over their capacity, and evens out the rest. Where it can, it changes only one member of a committee. Once its
 // changes are made, it finds no more.
 //
@@ -24,7 +25,7 @@ func Rebalance(
 	b.mend()
 	b.evenOut(1)
 	for moved := true; moved; {
-		moved = b.evenOut(math.MaxInt) || b.mend()
+		moved = b.evenOut(math.MaxInt) || b.mend() || b.unburden()
 	}
 	changed := map[int][]cluster.OperatorID{}
 	for c, members := range b.committees {
@@ -77,7 +78,9 @@ func newBalancer(
 		}
 	}
 	emptied.loosenToFit(sizes)
-	b.slack = emptied.slack
+	if b.slack = emptied.slack; hasColours(ops) {
+		b.heedColours(nobody)
+	}
 	return b
 }
 
@@ -117,36 +120,66 @@ func (b *balancer) heaviestFirst(list []int) []int {
 	return list
 }
 
-// fix replaces each member that shares a label with too many others, if any operator fits in its place.
-// A hard label is fixed even at the cost of a soft one.
+// mend replaces each member that shares a label or a colour with too many others, if any operator fits in its place.
 func (b *balancer) mend() (moved bool) {
-	hardOnly := *b.roster
-	hardOnly.slack = newRoster(b.ops).slack
+	limits := map[int][]*roster{}
 	for c, members := range b.committees {
-		hardOnly.ignoreSoft(len(members))
-		for b.mendOnce(c, b.roster) || b.mendOnce(c, &hardOnly) {
+		size := len(members)
+		if limits[size] == nil {
+			limits[size] = b.limits(size)
+		}
+		for slices.ContainsFunc(limits[size], func(limit *roster) bool { return b.mendOnce(c, limit) }) {
 			moved = true
 		}
 	}
 	return moved
 }
 
-// mendOnce replaces one member that a roster's limits would not admit, by an operator that they do.
+// limits returns ever looser ones for a committee. A hard label is fixed at the cost of all else. Next comes a soft label
+// that a threshold shares, then a colour, and last any other soft label.
+func (b *balancer) limits(size int) []*roster {
+	hardOnly := *b.roster
+	hardOnly.slack, hardOnly.colours = maps.Clone(b.slack), nil
+	if hardOnly.ignoreSoft(size); b.colours == nil {
+		return []*roster{b.roster, &hardOnly}
+	}
+	underThreshold := *b.roster
+	underThreshold.slack = map[string]int{}
+	for key, slack := range b.slack {
+		underThreshold.slack[key] = max(slack, cluster.Tolerated(size))
+	}
+	uncoloured := underThreshold
+	uncoloured.colours = nil
+	return []*roster{b.roster, &underThreshold, &uncoloured, &hardOnly}
+}
+
+// mendOnce replaces one member that a roster's limits would not admit.
 func (b *balancer) mendOnce(c int, limits *roster) bool {
-	size := len(b.committees[c])
-	for _, leaver := range b.heaviestFirst(slices.Clone(b.committees[c])) {
-		others := b.without(c, leaver)
-		if limits.admits(others, size, leaver) {
+	return slices.ContainsFunc(b.heaviestFirst(slices.Clone(b.committees[c])), func(leaver int) bool {
+		return !limits.admits(b.without(c, leaver), len(b.committees[c]), leaver) && b.replace(c, leaver, limits)
+	})
+}
+
+// replace gives a member's seat to the least loaded operator that has room, and that a roster's limits admit.
+func (b *balancer) replace(c, leaver int, limits *roster) bool {
+	others, size := b.without(c, leaver), len(b.committees[c])
+	taker, equals, fullColours := -1, 0, limits.fullColours(others, size)
+	for _, o := range b.gainers {
+		if limits.colour(o)&fullColours != 0 || taker >= 0 && b.ops[o].Seats > b.ops[taker].Seats ||
+			b.ops[o].freeSeats() == 0 || !limits.admits(others, size, o) {
 			continue
 		}
-		for _, o := range b.withRoom() {
-			if limits.admits(others, size, o) {
-				b.swap(c, leaver, o)
-				return true
-			}
+		if taker >= 0 && b.ops[o].Seats < b.ops[taker].Seats {
+			equals = 0
+		}
+		if equals++; b.rng.IntN(equals) == 0 {
+			taker = o
 		}
 	}
-	return false
+	if taker >= 0 {
+		b.swap(c, leaver, taker)
+	}
+	return taker >= 0
 }
 
 // evenOut gives seats to the least loaded operators, in committees that have had fewer than mostSwaps changes.
@@ -166,14 +199,31 @@ func (b *balancer) evenOut(mostSwaps int) (moved bool) {
 	return moved
 }
 
-// giveSeat moves one seat to the taker, from the first giver that has at least two seats more.
+// unburden takes seats from the operators that are over their capacity, where their own colour has no room.
+func (b *balancer) unburden() (moved bool) {
+	if b.colours == nil {
+		return false
+	}
+	uncoloured := *b.roster
+	uncoloured.colours = nil
+	for _, limits := range []*roster{b.roster, &uncoloured} {
+		for giver := range b.ops {
+			for _, c := range slices.Clone(b.seats[giver]) {
+				moved = b.ops[giver].Seats > b.ops[giver].Capacity && b.replace(c, giver, limits) || moved
+			}
+		}
+	}
+	return moved
+}
+
+// giveSeat moves one seat to the taker, from the first giver of its colour that has at least two seats more.
 func (b *balancer) giveSeat(taker int, givers []int, mostSwaps int) bool {
 	var others []int
 	for _, giver := range givers {
 		if b.burden(giver) < b.ops[taker].Seats+2 {
 			break
 		}
-		if b.triedInVain[[2]int{giver, taker}] {
+		if b.colour(giver) != b.colour(taker) || b.triedInVain[[2]int{giver, taker}] {
 			continue
 		}
 		for _, c := range b.seats[giver] {

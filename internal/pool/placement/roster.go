@@ -29,6 +29,8 @@ type roster struct {
 	has    [][]int // each operator's labels
 	// slack has the key of each soft label, with how many members beyond f may share one value.
 	slack map[string]int
+	// colours has each operator's colour as a bit, or 0 if that is free. It is nil while colours do not count.
+	colours []int8
 }
 
 // Numbered returns a list whose labels need not be numbered again for each committee. They must not change any more.
@@ -42,7 +44,7 @@ func Numbered(ops []Operator) []Operator {
 func newRoster(ops []Operator) *roster {
 	if len(ops) > 0 {
 		if known := ops[0].numbered; known != nil && &known.ops[0] == &ops[0] && len(known.ops) == len(ops) {
-			return &roster{ops, known.labels, known.has, maps.Clone(known.slack)}
+			return &roster{ops: ops, labels: known.labels, has: known.has, slack: maps.Clone(known.slack)}
 		}
 	}
 	r := &roster{ops: ops, has: make([][]int, len(ops)), slack: map[string]int{}}
@@ -115,7 +117,7 @@ func (r *roster) admits(members []int, size, o int) bool {
 			return false
 		}
 	}
-	return !slices.Contains(members, o)
+	return !slices.Contains(members, o) && r.colour(o)&r.fullColours(members, size) == 0
 }
 
 // sharing counts the members that have a label.
@@ -148,15 +150,15 @@ func (r *roster) search(members []int, size int, candidates []int, steps *int) [
 		return members
 	}
 	var failed []int // whoever has the same labels would fail too
-	full := r.fullLabels(members, size)
+	full, fullColours := r.fullLabels(members, size), r.fullColours(members, size)
 	isFull := func(l int) bool { return slices.Contains(full, l) }
 	for i, o := range candidates {
 		*steps--
 		if *steps <= 0 {
 			break
 		}
-		if slices.ContainsFunc(r.has[o], isFull) || slices.Contains(members, o) ||
-			slices.ContainsFunc(failed, func(f int) bool { return slices.Equal(r.has[f], r.has[o]) }) {
+		if r.colour(o)&fullColours != 0 || slices.ContainsFunc(r.has[o], isFull) || slices.Contains(members, o) ||
+			slices.ContainsFunc(failed, func(f int) bool { return r.colour(f) == r.colour(o) && slices.Equal(r.has[f], r.has[o]) }) {
 			continue
 		}
 		if found := r.search(append(members, o), size, candidates[i+1:], steps); found != nil {

@@ -114,7 +114,7 @@ func (p Pool) Imports(keys []Importing, size int, options ValidatorOptions, left
 			second = append(second, v.MoveTo(members))
 		}
 	}
-	committees, err := choose(candidates, slices.Repeat([]int{size}, len(first)), options.Committee)
+	committees, err := p.choose(candidates, slices.Repeat([]int{size}, len(first)), options.Committee)
 	if err != nil {
 		return mandate.Order{}, err
 	}

@@ -188,8 +188,9 @@ type Rebalancing struct {
 
 // Rebalance chooses other members for the validators that placement.Rebalance would move. It needs all surveyed.
 // A rebalance is never urgent, so it spends no committee's margin. Nor does it move a leanXMSS key, which each leaver weakens.
-func (p Pool) Rebalance() Rebalancing {
-	operators := p.Candidates()
+// toColours has it keep to colours even where most committees do not.
+func (p Pool) Rebalance(toColours bool) Rebalancing {
+	operators, _ := p.painted(p.Committees(), toColours)
 	for i, o := range operators {
 		operators[i].Capacity = p.Operators[o.ID].Capacity // so that a bar takes no seat away
 	}

@@ -45,6 +45,8 @@ type Pool struct {
 	Unread bool
 	// IzarKeys has the leanXMSS keys that the folder knows of. The members refuse a bad move of any other.
 	IzarKeys map[tbls.PublicKey]*izarkey.Certificate
+	// Uncoloured hears why the last choice of new committees does not keep to the colours, or nil. It may be nil.
+	Uncoloured func(why error)
 }
 
 type validator = poolstate.Validator
@@ -143,9 +145,12 @@ func (p Pool) Committees() (all [][]cluster.OperatorID) {
 
 // Candidates returns the operators as package placement needs them, each with its count of this pool's seats.
 // An operator that may gain no seat has no capacity.
-func (p Pool) Candidates() []placement.Operator { return p.CandidatesIn(p.Committees()) }
+func (p Pool) Candidates() []placement.Operator {
+	operators, _ := p.painted(p.Committees(), false)
+	return operators
+}
 
-// CandidatesIn is Candidates with the seats of some committees.
+// CandidatesIn is Candidates with the seats of some committees, and no colours.
 func (p Pool) CandidatesIn(committees [][]cluster.OperatorID) (operators []placement.Operator) {
 	seats := map[cluster.OperatorID]int{}
 	for _, members := range committees {
@@ -181,18 +186,26 @@ func (p Pool) withLoggedLabels(id cluster.OperatorID, latest map[string]string) 
 
 // Assess reports on some committees, as if they were all of the pool's.
 func (p Pool) Assess(committees [][]cluster.OperatorID) placement.Assessment {
-	return placement.Assess(p.CandidatesIn(nil), committees)
+	operators := p.withFirstColours(p.CandidatesIn(nil))
+	colouring := placement.Paint(operators, committees, false)
+	assessment := placement.Assess(operators, committees)
+	assessment.Colours = &colouring
+	return assessment
 }
 
 // Choose returns a committee for each of the sizes. If members are named, each committee has exactly those, whatever
 // its size was to be, as far as the hard labels and the capacities allow.
 func (p Pool) Choose(sizes []int, named []cluster.OperatorID) ([][]cluster.OperatorID, error) {
-	return choose(p.Candidates(), sizes, named)
+	return p.choose(p.Candidates(), sizes, named)
 }
 
-func choose(operators []placement.Operator, sizes []int, named []cluster.OperatorID) ([][]cluster.OperatorID, error) {
+func (p Pool) choose(operators []placement.Operator, sizes []int, named []cluster.OperatorID) ([][]cluster.OperatorID, error) {
 	if len(named) == 0 {
-		return placement.ChooseCommittees(operators, sizes, newRand())
+		committees, uncoloured, err := placement.ChooseInColours(operators, sizes, newRand())
+		if err == nil && len(sizes) > 0 && p.Uncoloured != nil {
+			p.Uncoloured(uncoloured)
+		}
+		return committees, err
 	}
 	named = slices.Sorted(slices.Values(named))
 	for range sizes {

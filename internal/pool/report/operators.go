@@ -30,3 +30,22 @@ type SharedCauses struct {
 	// Unknown are the members that have named no beacon client. They may share more than Causes shows.
 	Unknown []cluster.OperatorID `json:"unknown"`
 }
+
+// Waves are those in which a pool's operators can upgrade.
+type Waves struct {
+	Waves   []Wave              `json:"waves"`
+	Colours placement.Colouring `json:"colours"`
+}
+
+// Wave is operators that can stop together.
+type Wave struct {
+	Colour    placement.Colour `json:"colour,omitempty"`
+	Operators []Upgrader       `json:"operators"` // by name
+}
+
+// Upgrader is an operator in a wave.
+type Upgrader struct {
+	ID      cluster.OperatorID `json:"id"`
+	Name    string             `json:"name"`
+	Release string             `json:"release"` // empty if it did not answer
+}

@@ -10,6 +10,9 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
+// mostBackupMinutes is a century. Some more would not fit a duration.
+const mostBackupMinutes = 100 * 365 * 24 * 60
+
 func (j *judge) judgeOperators() {
 	for id, operator := range j.operators {
 		s := j.speakers[id]
@@ -26,6 +29,9 @@ func (j *judge) judgeOperators() {
 		}
 		if s.Condition != nil {
 			j.noteProblems(id, s.Condition)
+		}
+		if c := s.Condition; c != nil && c.Backup.IsKnown() {
+			operator.Backup, operator.BackupAge = c.Backup, time.Duration(min(c.BackupMinutes, mostBackupMinutes))*time.Minute
 		}
 	}
 	for _, shared := range j.Roster.Shared {

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
@@ -135,6 +136,9 @@ type Operator struct {
 	TPM     bool               `json:"tpm"`               // its record names one, so a reboot does not lock it out
 	Trouble Cause              `json:"trouble,omitempty"` // the one that costs it most seats
 	Seats   int                `json:"seats"`
+	// Backup is its own word on its last backup: current, outdated, missing or needless. It is left out if it does not tell.
+	Backup    keyapi.BackupState `json:"backup,omitempty"`
+	BackupAge time.Duration      `json:"backup_age_ns"` // in whole minutes; 0 unless it tells of one
 	// Failing counts the seats in which it cannot be counted on. Stopped counts those whose validators have stopped.
 	Failing int `json:"seats_failing"`
 	Stopped int `json:"seats_stopped"`

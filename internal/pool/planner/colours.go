@@ -1,0 +1,57 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/pool/placement"
+	"github.com/splitkey/splitkey/internal/pool/survey"
+)
+
+// firstColours gives the colours out in turn: to the operators of the definition by id, and then in the order of admission.
+// The log forgets no operator, so none of these ever changes.
+func (p Pool) firstColours() map[cluster.OperatorID]placement.Colour {
+	colours := map[cluster.OperatorID]placement.Colour{}
+	founders := without(slices.Sorted(maps.Keys(p.Operators)), p.Log.Latecomers...)
+	for place, id := range slices.Concat(founders, p.Log.Latecomers) {
+		colours[id] = placement.ColourAt(place)
+	}
+	return colours
+}
+
+// painted returns the candidates for some committees, each with its colour if the pool keeps to colours or is to.
+func (p Pool) painted(committees [][]cluster.OperatorID, insist bool) ([]placement.Operator, placement.Colouring) {
+	operators := p.withFirstColours(p.CandidatesIn(committees))
+	return operators, placement.Paint(operators, committees, insist)
+}
+
+func (p Pool) withFirstColours(operators []placement.Operator) []placement.Operator {
+	colours := p.firstColours()
+	for i := range operators {
+		operators[i].Colour = colours[operators[i].ID]
+	}
+	return operators
+}
+
+// Colouring says how well the committees keep to the colours.
+func (p Pool) Colouring() placement.Colouring {
+	_, colouring := p.painted(p.Committees(), false)
+	return colouring
+}
+
+// Waves returns the waves in which the operators can stop, and has those with no seat and no admission in none.
+// They bear each validator's present members, and also those that it is to get. No folder's plan counts, so all agree.
+func (p Pool) Waves() ([]placement.Wave, placement.Colouring) {
+	p.Planned, p.Cheats = nil, nil
+	committees := p.Committees()
+	for v := range p.Like(func(v *validator) bool { return v.Newest() != nil && survey.HasMandate(v) }) {
+		if !slices.Equal(v.Members(), survey.Intended(v)) {
+			committees = append(committees, v.Members())
+		}
+	}
+	operators := slices.DeleteFunc(p.withFirstColours(p.CandidatesIn(committees)), func(o placement.Operator) bool {
+		return o.Seats == 0 && !p.Log.Admitted(o.ID)
+	})
+	return placement.Waves(operators, committees)
+}
