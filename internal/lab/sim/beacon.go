@@ -42,6 +42,9 @@ func (c *client) hedgeDelay() time.Duration { return c.p.chain.Span(duty.HedgeDe
 
 // reach waits until a request has come to a node that answers. Each silent node before that one costs a moment.
 func (c *client) reach() bool {
+	if slowness := c.p.view().Slowness(); slowness > 0 && !c.p.sleep(slowness) {
+		return false
+	}
 	for {
 		if i := slices.IndexFunc(c.p.ownNodes(), c.p.answers); i >= 0 {
 			return c.p.sleep(time.Duration(min(i, 1))*c.hedgeDelay() + c.p.upTo(beaconDelay/2))
@@ -160,7 +163,7 @@ func (c *client) Submit(_ context.Context, done []duty.Signed) error {
 	if !slices.ContainsFunc(c.p.ownNodes(), c.p.answers) {
 		return errNoAnswer
 	}
-	c.p.after(c.p.upTo(beaconDelay), func() {
+	c.p.after(c.p.view().Slowness()+c.p.upTo(beaconDelay), func() {
 		for _, s := range done {
 			c.p.observeSubmission(s)
 		}

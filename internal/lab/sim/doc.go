@@ -35,6 +35,10 @@
 //     epochs, with real leanXMSS keys, and half of the runs reach their second period. No leaf may be used twice.
 //   - 13,000,000,000: the faults of the range from 4,000,000,000, and waves of restarts. Each operator has a keeper,
 //     which outlives most kills and proves what starts it can. It is simulated where its proof enters the driver.
+//   - 14,000,000,000: grey faults on Ethereum's times, mostly under Gloas or Izar and with `own_blocks`. Routes are cut or
+//     flap, with no forwarder to go round. Nodes are slow, freeze in each slot, or lag by up to three epochs. Five seeds in
+//     ten add only liars and restarts, with consensus on and a timely network. The others add the faults of the range
+//     from 6,000,000,000.
 //   - 15,000,000,000: one member is restored with its clock and its node's behind, and sees no block. Liars tell clocks
 //     that bear out any start, or none. In every range the members tell each other their clocks.
 //

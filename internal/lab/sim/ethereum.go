@@ -15,7 +15,11 @@ var borrowedFaults = []uint64{firstTargetSeed, firstRestoreSeed, firstHandoverSe
 
 // drawsFrom reports whether a seed draws the faults of the range that begins at first.
 func drawsFrom(seed, first uint64) bool {
-	if inRange(seed, firstEthereumSeed) || inRange(seed, firstGloasSeed) || inRange(seed, firstHezeSeed) || inRange(seed, firstIzarSeed) {
+	if onlyGrey(seed) {
+		return false
+	}
+	if inRange(seed, firstGreySeed) ||
+		inRange(seed, firstEthereumSeed) || inRange(seed, firstGloasSeed) || inRange(seed, firstHezeSeed) || inRange(seed, firstIzarSeed) {
 		return borrowedFaults[seed%uint64(len(borrowedFaults))] == first
 	}
 	return inRange(seed, first) || first == firstClockSeed && inRange(seed, firstUptimeSeed)

@@ -62,8 +62,13 @@ func (m *machine) send(out engine.Send, frame wire.Frame) {
 	if m.cutOff(to.id, scenario.DirectionOut) || to.cutOff(m.id, scenario.DirectionIn) || m.chance(loss) {
 		return
 	}
+	// A link that outlives a cut delivers what it had queued. One that does not has lost it.
+	stalled := m.routeDownFor(to)
+	if stalled > 0 && (stalled > milliseconds(m.plan.SlotMS) || m.chance(0.5)) {
+		return
+	}
 	carry := func() {
-		delay := m.delayBy(scenario.Slow) + w.Delay/10 + m.upTo(w.Delay)
+		delay := stalled + m.delayBy(scenario.Slow) + w.Delay/10 + m.upTo(w.Delay)
 		if m.chance(w.Holdups) {
 			delay += m.upTo(w.Holdup)
 		}

@@ -110,6 +110,9 @@ func drawScript(seed uint64) *script {
 		a.writeKeepers(target)
 	case inRange(seed, firstBehindSeed):
 		a.writeBehind(target)
+	case onlyGrey(seed):
+		a.consensusOff, a.weather = false, weather{Timely: true, Delay: milliseconds(pick[int64](a.Rand, 1, 20, 60))}
+		a.scatterLies()
 	case drawsFrom(seed, firstClockSeed):
 		a.writeClocks(target)
 	case drawsFrom(seed, firstRestoreSeed):
@@ -118,6 +121,9 @@ func drawScript(seed uint64) *script {
 		a.writeTargets(target)
 	default:
 		a.writeMixture(target)
+	}
+	if inRange(seed, firstGreySeed) {
+		a.scatterGrey()
 	}
 	if a.plan.HasIzar() {
 		a.handover = nil
@@ -202,6 +208,8 @@ func (a *scriptWriter) drawScenario(seed uint64) *scenario.Scenario {
 		addEthereum(s)
 		addGloas(s)
 		addIzar(s)
+	} else if inRange(seed, firstGreySeed) {
+		addGrey(s)
 	} else if inRange(seed, firstBodySeed) {
 		addBody(s)
 	} else if inRange(seed, firstTargetSeed) {

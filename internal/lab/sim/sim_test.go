@@ -169,6 +169,17 @@ func TestPromisesHoldWhenKeepersProveStarts(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldUnderGreyFaults(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	total := runSeeds(t, firstGreySeed, 10, 1)
+	for _, fault := range []string{"cut", "flap", "slow_node", "frozen_node", "late_block"} {
+		if total.Faults[fault] == 0 || total.Required == 0 {
+			t.Errorf("these seeds have no %s, or no duty that had to land:\n%v", fault, total)
+		}
+	}
+}
+
 // In these seeds a member whose clock was far ahead once asked a caching node too early. The node kept that answer.
 func TestAWrongClockDoesNotSpoilACachingNode(t *testing.T) {
 	t.Parallel()
@@ -182,6 +193,7 @@ func TestTheRangesTakeTurns(t *testing.T) {
 	for i, first := range []uint64{
 		0, firstBusySeed, firstHandoverSeed, firstClockSeed, firstRestoreSeed, firstTargetSeed, firstEthereumSeed,
 		firstFinalitySeed, firstUptimeSeed, firstGloasSeed, firstBodySeed, firstHezeSeed, firstIzarSeed, firstKeeperSeed,
+		firstGreySeed,
 	} {
 		if last, wrapped := seed(uint64(i)), seed(uint64(i)+ranges); last != first+rangeLength-1 || wrapped != first {
 			t.Errorf("the range from %d gets seeds %d and %d, not its last and then its first", first, last, wrapped)
