@@ -126,7 +126,11 @@ func (g *group) table(causesShown int) string {
 	say("== %s: %d runs, operators in a fault for %.2f%% of the time", g.name, g.runs, 100*g.faultShares/float64(g.runs))
 	say("Lost\tof\tpool\tplain clients\tratio")
 	row := func(what, whole string, pool, plain float64) {
-		say("%s\t%s\t%.2f\t%.2f\t%.2f", what, whole, pool, plain, pool/plain)
+		ratio := "-"
+		if plain > 1e-6 {
+			ratio = fmt.Sprintf("%.2f", pool/plain)
+		}
+		say("%s\t%s\t%.2f\t%.2f\t%s", what, whole, pool, max(plain, 0), ratio)
 	}
 	blocks, votes := g.income.Blocks, g.income.Attestations
 	row("blocks", fmt.Sprint(blocks.Owed), blocks.Missed(blocks.Pool), blocks.Missed(blocks.Plain))
@@ -149,7 +153,7 @@ func (g *group) table(causesShown int) string {
 			alone.Attestations.Pool.Earned -= lost
 		}
 		left, _ := audit.IncomeShares(alone)
-		return 100 * (1 - left)
+		return 100 * max(1-left, 0)
 	}
 	causes := slices.SortedFunc(maps.Values(g.causes), func(a, b *cause) int {
 		return cmp.Or(cmp.Compare(cost(b, b.lost), cost(a, a.lost)), cmp.Compare(a.label, b.label))
