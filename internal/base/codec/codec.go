@@ -95,7 +95,7 @@ func (f Format[T]) Decode(data []byte) (*T, error) {
 	if _, err := wary.UnmarshalFirst(data, new(view)); err != nil && len(data) > 0 && data[0] == headerStart {
 		return nil, f.damaged(err)
 	}
-	value, rest, err := f.DecodeFirst(data)
+	value, rest, err := f.decodeFirst(data)
 	if err == nil && len(rest) > 0 {
 		return nil, f.damaged(errors.New("more bytes follow its end"))
 	}
@@ -105,6 +105,21 @@ func (f Format[T]) Decode(data []byte) (*T, error) {
 // DecodeFirst reads the first of a sequence of records, and returns the bytes that follow.
 // It is for our own files, and so takes lists of any length: whatever was saved must open again.
 func (f Format[T]) DecodeFirst(data []byte) (_ *T, rest []byte, _ error) {
+	if value, rest, ok := f.inOnePass(data); ok {
+		return value, rest, nil
+	}
+	return f.decodeFirst(data)
+}
+
+func (f Format[T]) inOnePass(data []byte) (_ *T, rest []byte, ok bool) {
+	value, input := new(T), pass(data)
+	v := reflect.ValueOf(value).Elem()
+	l := LayoutOf(v.Type())
+	ok = !l.binary && input.record(&f.Schema, l, v)
+	return value, input, ok
+}
+
+func (f Format[T]) decodeFirst(data []byte) (_ *T, rest []byte, _ error) {
 	if len(data) == 0 {
 		return nil, nil, f.damaged(errMissing)
 	}

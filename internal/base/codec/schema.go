@@ -16,6 +16,7 @@ type Field struct {
 	Name     string
 	Index    int  // in the Go struct
 	Unsigned bool // the field is zero in what is signed; a signature is such a field
+	shape    *shape
 }
 
 // Optional reports whether a record may lack the field.
@@ -78,7 +79,7 @@ func LayoutOf(t reflect.Type) *Layout {
 				panic(fmt.Sprintf("codec: %v.%s has the number or the name of another field", t, field.Name))
 			}
 			checkType(field.Type)
-			l.Fields = append(l.Fields, Field{Number: number, Name: parts[2], Index: i, Unsigned: parts[3] != ""})
+			l.Fields = append(l.Fields, Field{Number: number, Name: parts[2], Index: i, Unsigned: parts[3] != "", shape: shapeOf(field.Type)})
 			if number < FirstOptional {
 				l.required++
 			} else if parts[4] == "" {

@@ -71,11 +71,7 @@ func appendValue(b []byte, v reflect.Value) []byte {
 	case isBytes(t):
 		return appendBytes(b, v.Bytes())
 	case v.Kind() == reflect.Slice:
-		b = appendHead(b, majorArray, uint64(v.Len()))
-		for i := range v.Len() {
-			b = appendValue(b, v.Index(i))
-		}
-		return b
+		return shapeOf(t).append(b, v)
 	case v.Kind() == reflect.Map:
 		b = appendHead(b, majorMap, uint64(v.Len()))
 		for _, key := range sortedKeys(v) {
@@ -124,17 +120,57 @@ func (l *Layout) append(b []byte, v reflect.Value) []byte {
 		defer clear(contents)
 		return appendBytes(b, contents)
 	}
-	optional := l.optionalFields(v)
-	b = appendHead(b, majorMap, uint64(l.required+len(optional)))
-	for _, f := range l.Fields[:l.required] {
-		b = appendValue(appendHead(b, majorUnsigned, f.Number), v.Field(f.Index))
+	if l.Open() && v.Field(l.unknown).Len() > 0 {
+		return l.appendWithUnknown(b, v)
 	}
-	if len(optional) > 0 { // sorting nothing would still allocate
-		for _, number := range slices.Sorted(maps.Keys(optional)) {
-			b = append(appendHead(b, majorUnsigned, number), optional[number]...)
+	count := l.required
+	for i := l.required; i < len(l.Fields); i++ {
+		if l.Fields[i].written(v) {
+			count++
+		}
+	}
+	b = appendHead(b, majorMap, uint64(count))
+	for i := range l.Fields {
+		if f := &l.Fields[i]; i < l.required || count > l.required && f.written(v) {
+			b = f.append(b, v)
 		}
 	}
 	return b
+}
+
+func (l *Layout) appendWithUnknown(b []byte, v reflect.Value) []byte {
+	optional := l.optionalFields(v)
+	b = appendHead(b, majorMap, uint64(l.required+len(optional)))
+	for i := range l.required {
+		b = l.Fields[i].append(b, v)
+	}
+	for _, number := range slices.Sorted(maps.Keys(optional)) {
+		b = append(appendHead(b, majorUnsigned, number), optional[number]...)
+	}
+	return b
+}
+
+func (f *Field) append(b []byte, in reflect.Value) []byte {
+	return f.shape.append(appendHead(b, majorUnsigned, f.Number), in.Field(f.Index))
+}
+
+// append is appendValue, with a short cut for the commonest shapes.
+func (s *shape) append(b []byte, v reflect.Value) []byte {
+	switch {
+	case s.kind == unsignedShape:
+		return appendHead(b, majorUnsigned, v.Uint())
+	case s.kind == arrayShape:
+		return appendBytes(b, v.Bytes())
+	case s.kind == structShape && !s.layout.Lasting():
+		return s.layout.append(b, v)
+	case s.kind == listShape:
+		b = appendHead(b, majorArray, uint64(v.Len()))
+		for i := range v.Len() {
+			b = s.item.append(b, v.Index(i))
+		}
+		return b
+	}
+	return appendValue(b, v)
 }
 
 // written reports whether a struct's encoding has an optional field, which is left out when zero or empty.
