@@ -48,7 +48,7 @@ func TestScriptACeremonysKeySignsAtItsLastLeaf(t *testing.T) {
 	var coins, partials txmss.Shares
 	for _, name := range []string{"bob", "carol", "dave"} {
 		db := must(operator.OpenShareDB(filepath.Join(result, name), must(vault.ReadPassword(filepath.Join(result, "password"), "password"))))
-		h := db.Contents().Validators[key.Validator()].Izar
+		h := db.Contents().Validators.Get(key.Validator()).Izar
 		secrets := txmss.Secrets{Seat: h.Seat, Masks: h.Masks, Coins: h.Seatings[0].Coins, Veils: h.Seatings[0].Veils}
 		signers, coins[h.Seat] = append(signers, secrets), secrets.CoinShare(request)
 	}

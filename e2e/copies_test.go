@@ -83,7 +83,7 @@ func (c *copies) race(args ...string) {
 func (c *copies) committeesOf(key tbls.PublicKey) map[string]int {
 	holders := map[string]int{}
 	for id := uint32(1); id <= copiesOperators; id++ {
-		shares, known := readVault(c.T, record.OperatorDir(c.dir, id)).Validators[key]
+		shares, known := readVault(c.T, record.OperatorDir(c.dir, id)).Validators.Find(key)
 		if known && shares.Held() {
 			holders[fmt.Sprint(shares.Newest().Members.IDs())]++
 		}
@@ -136,7 +136,7 @@ func TestTwoCopiesOfAPoolReplaceAtOnce(t *testing.T) {
 			t.Errorf("validator %d is held by the committees %v", v.Index, holders)
 		}
 	}
-	for key, shares := range readVault(t, record.OperatorDir(c.dir, 1)).Validators {
+	for key, shares := range readVault(t, record.OperatorDir(c.dir, 1)).Validators.All {
 		if shares.Held() {
 			t.Errorf("operator 1 still has a seat in %v", key)
 		}

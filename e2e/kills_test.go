@@ -206,7 +206,7 @@ func (k *killing) checkDisks(b blow) {
 	for _, d := range deposits {
 		var successor *manifest.Certificate
 		for _, vault := range vaults {
-			for _, held := range vault.Validators[d.PublicKey].Generations {
+			for _, held := range vault.Validators.Get(d.PublicKey).Generations {
 				if held.Generation == 0 {
 					k.first[d.PublicKey] = held.Certificate
 				} else {
@@ -234,7 +234,7 @@ func (k *killing) checkDisks(b blow) {
 				if held {
 					holders++
 				}
-				if promised && !held || confirmed && vault.Validators[d.PublicKey].Generations == nil {
+				if promised && !held || confirmed && vault.Validators.Get(d.PublicKey).Generations == nil {
 					k.Fatalf("after %+v: a deposit is out, and operator %d lacks its share of generation %d",
 						b, m.ID, c.Generation)
 				}

@@ -51,7 +51,7 @@ func TestADKGOnSeveralMachines(t *testing.T) {
 
 	accomplice := record.OperatorDir(filepath.Join(dir, "1-5", "run"), 9)
 	password := must(vault.ReadPassword(filepath.Join(accomplice, "password"), "password"))
-	if len(must(sharedb.Read(must(disk.OS(accomplice)), sharedb.File, password)).Validators) == 0 {
+	if must(sharedb.Read(must(disk.OS(accomplice)), sharedb.File, password)).Validators.Len() == 0 {
 		t.Error("the first host's liar did not get the shares of the second host's")
 	}
 }

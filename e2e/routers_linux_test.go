@@ -303,7 +303,7 @@ func TestACommitteeBehindHomeRoutersFromCreationToExit(t *testing.T) {
 	s.pool("refresh", "--all", "--without", "op4", "--timeout", "5s")
 	key := readDeposits(t, s.path("pool"))[0].PublicKey
 	db := must(operator.OpenShareDB(s.path("op1"), vault.PasswordOf(stagePassword)))
-	newest := db.Contents().Validators[key].Newest()
+	newest := db.Contents().Validators.Get(key).Newest()
 	if newest.Generation != 1 {
 		t.Fatalf("op1 has generation %d after the refresh", newest.Generation)
 	}

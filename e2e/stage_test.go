@@ -269,7 +269,7 @@ func readVault(t *testing.T, dir string) *sharedb.Contents {
 // holds reports whether a vault has, in force or pending, the secret behind one of a validator's share keys.
 func holds(vault *sharedb.Contents, key tbls.PublicKey, shareKeys []tbls.PublicKey) bool {
 	var shares []*tbls.SecretKey
-	for _, held := range vault.Validators[key].Generations {
+	for _, held := range vault.Validators.Get(key).Generations {
 		shares = append(shares, held.Share)
 	}
 	for _, p := range vault.Pending {

@@ -106,7 +106,7 @@ func TestAnUpgradeIsRefusedForAKeyThatTheMigrationHasLeftOut(t *testing.T) {
 	const restart = "restart --dir a --password-file password"
 	s.fails(restart, workerWasAsked)
 	s.must(testpool.Must(operator.OpenShareDB("a", released.Password)).Update(func(c *sharedb.Contents) bool {
-		for key, v := range c.Validators {
+		for key, v := range c.Validators.All {
 			if !v.Newest().Imported() {
 				c.Change(key, func(v *sharedb.ValidatorShares) { v.Newest().ValidatorID[0]++ })
 			}

@@ -181,7 +181,7 @@ func (o *options) exportHistory(cmd *cobra.Command, path string, diskOnly bool) 
 		}
 		fence = now.fence
 	}
-	for key, v := range db.Contents().Validators {
+	for key, v := range db.Contents().Validators.Scan {
 		for _, held := range v.Generations {
 			history[key] = history[key].Max(held.Floor()).Max(v.History)
 		}

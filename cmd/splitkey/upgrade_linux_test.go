@@ -180,7 +180,7 @@ func TestAnUpgradeIsRefusedOnceASharesDefinitionIsGone(t *testing.T) {
 	db := testpool.Must(operator.OpenShareDB("a", testpool.Must(vault.ReadPassword("password", "password"))))
 	s.must(db.Update(func(c *sharedb.Contents) bool {
 		held := sharedb.CertifiedShare{Share: testpool.Must(tbls.GenerateKey(rand.Reader))}
-		c.Validators[held.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}}
+		c.Validators.Set(held.PublicKey, sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}})
 		return true
 	}))
 	s.fails("restart --dir a", "whose definition is gone")

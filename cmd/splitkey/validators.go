@@ -52,7 +52,7 @@ func seatsIn(c *sharedb.Contents) []seat {
 		names[peer.Identity] = all.Of(peer)
 	}
 	seats := []seat{}
-	for key, v := range c.Validators {
+	for key, v := range c.Validators.Scan {
 		if !v.Held() {
 			continue
 		}

@@ -9,10 +9,17 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
+type state struct {
+	data    [][]byte
+	secrets []Secret
+}
+
+func stateOf(opened *Opened) state { return state{allData(opened), opened.Secrets} }
+
 // fork saves two changes to a copy of a file. It returns the new file, and what that has held after each change.
-func fork(t *testing.T, file []byte, firstSecret int) ([]byte, []Opened) {
+func fork(t *testing.T, file []byte, firstSecret int) ([]byte, []state) {
 	fs := diskWithPaged(file)
-	var states []Opened
+	var states []state
 	for i := range 2 {
 		p, opened, err := OpenPaged(fs, pagedName, "operator", pagedPassword)
 		must(t, err)
@@ -20,7 +27,7 @@ func fork(t *testing.T, file []byte, firstSecret int) ([]byte, []Opened) {
 		must(t, p.Append(&Change{Write: writerOf(added[0][:]), Added: added, Erased: []SecretName{opened.Secrets[firstSecret/100].Name()}}))
 		_, opened, err = OpenPaged(fs, pagedName, "operator", pagedPassword)
 		must(t, err)
-		states = append(states, *opened)
+		states = append(states, stateOf(opened))
 	}
 	file, err := fs.ReadFile(pagedName)
 	must(t, err)
@@ -51,8 +58,7 @@ func TestPagesOfTwoForksNeverMakeAThirdState(t *testing.T) {
 		if opened.Interrupted && !errors.Is(p.Append(&Change{Write: writerOf(nil)}), ErrNeedsRewrite) {
 			t.Fatalf("with the pages %b of the other fork, a save leaves them in the file", choice)
 		}
-		opened.Interrupted = false
-		if !reflect.DeepEqual(*opened, ourStates[1]) && !reflect.DeepEqual(*opened, theirStates[1]) {
+		if !reflect.DeepEqual(stateOf(opened), ourStates[1]) && !reflect.DeepEqual(stateOf(opened), theirStates[1]) {
 			t.Fatalf("with the pages %b of the other fork, the vault opens in a state that is the last of neither", choice)
 		}
 	}

@@ -70,7 +70,9 @@ func stepIn(fs disk.FS) (int, *Paged, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	last := opened.Data[len(opened.Data)-1]
+	defer opened.Wipe()
+	all := allData(opened)
+	last := all[len(all)-1]
 	step := len(last) / len(dataOf(1))
 	slices.SortFunc(opened.Secrets, func(a, b Secret) int { return bytes.Compare(a[:], b[:]) })
 	if !bytes.Equal(last, dataOf(step)) || !slices.Equal(opened.Secrets, wholeOf(step).Added) {
@@ -241,4 +243,51 @@ func FuzzOpenPaged(f *testing.F) {
 			}
 		})
 	})
+}
+
+func pageOf(file []byte, page uint32) []byte { return file[offsetOf(page):][:pageSize] }
+
+func allData(opened *Opened) (all [][]byte) {
+	for data, err := range opened.Data {
+		if err != nil {
+			panic(err)
+		}
+		all = append(all, slices.Clone(data))
+	}
+	return all
+}
+
+// failsAt is a disk that cannot read one byte of a file.
+type failsAt struct {
+	disk.FS
+	disk.Readable
+	at int64
+}
+
+var errSector = errors.New("input/output error")
+
+func (f failsAt) Open(name string) (_ disk.Readable, err error) {
+	f.Readable, err = f.FS.Open(name)
+	return f, err
+}
+
+func (f failsAt) ReadAt(b []byte, at int64) (int, error) {
+	if at <= f.at && f.at < at+int64(len(b)) {
+		return 0, errSector
+	}
+	return f.Readable.ReadAt(b, at)
+}
+
+// With the mark of the save before, as after a kill, only the last change itself says that it was saved.
+func TestAPageThatCannotBeReadIsNotTakenForATornOne(t *testing.T) {
+	fs := memdisk.New()
+	p, before := tell(t, fs, 1)
+	must(t, p.Append(changeOf(2)))
+	file, _ := fs.ReadFile(pagedName)
+	copy(file, before)
+	for at := 0; at < len(file); at += pageSize {
+		if step, _, err := stepIn(failsAt{FS: diskWithPaged(file), at: int64(at)}); !errors.Is(err, errSector) {
+			t.Errorf("without byte %d, it opens at step %d: %v", at, step, err)
+		}
+	}
 }

@@ -167,28 +167,19 @@ func (s *sealer) sealData(b []byte, page uint32, id, follows changeID, change *C
 
 // storedChange is a change as it was read. Its secrets lie in the pages from firstSecrets to just before end.
 type storedChange struct {
-	id, follows       changeID
-	data              []byte
-	left              []uint32
-	firstSecrets, end uint32
+	id, follows              changeID
+	data                     []byte
+	left                     []uint32
+	start, firstSecrets, end uint32
 }
 
-// openData reads the change that begins at a page of the file. If the file ends within its secrets, only its end is set.
-func (s *sealer) openData(file []byte, page uint32) (c storedChange, intact bool) {
-	rest := file[offsetOf(page):]
-	return s.openDataIn(rest, page, uint32(len(rest)/pageSize))
-}
-
-// openDataIn takes the file from that page on, at least to the end of the data, and how many pages the file has from there.
-func (s *sealer) openDataIn(rest []byte, page, room uint32) (c storedChange, intact bool) {
-	if len(rest) < pageSize {
+// openData takes the pages of a change's data, the number of the first, and how many pages the file has from there.
+func (s *sealer) openData(pages []byte, page, room uint32) (c storedChange, intact bool) {
+	count := uint32(len(pages) / pageSize)
+	if count == 0 || order.Uint32(pages) != count {
 		return c, false
 	}
-	count := order.Uint32(rest)
-	if count == 0 || count > uint32(len(rest)/pageSize) {
-		return c, false
-	}
-	plain, _ := s.open(rest[countSize:offsetOf(count)], dataPart, page)
+	plain, _ := s.open(pages[countSize:], dataPart, page)
 	var head dataHead
 	if _, err := binary.Decode(plain, order, &head); err != nil {
 		return c, false
@@ -206,6 +197,6 @@ func (s *sealer) openDataIn(rest []byte, page, room uint32) (c storedChange, int
 	}
 	c.id, c.follows = head.ID, head.Follows
 	c.data = plain[listSize:][:head.DataSize]
-	c.firstSecrets, c.end = page+count, page+count+head.SecretPages
+	c.start, c.firstSecrets, c.end = page, page+count, page+count+head.SecretPages
 	return c, true
 }

@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/disk"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -65,7 +67,7 @@ func (p *Paged) Condition() Condition {
 	return Replaced
 }
 
-// isWhole opens a file as a start would, and uses it up. Of one with another password or salt it can check only the header.
+// isWhole opens a file as a start would. Of one with another password or salt it can check only the header.
 func (p *Paged) isWhole(file []byte) bool {
 	kind := p.vault.kind()
 	if IsUnpaged(file) {
@@ -75,12 +77,13 @@ func (p *Paged) isWhole(file []byte) bool {
 	if len(file) <= offsetOf(firstChangePage) {
 		return false
 	}
-	header, _, rest, err := parseVersion(pageOf(file, headerPage), kind, PagedVersion)
+	header, _, rest, err := parseVersion(file[:pageSize], kind, PagedVersion)
 	if err != nil || !bytes.Equal(unpagedHeader(header), p.vault.header) {
 		return err == nil
 	}
-	other, opened := &Paged{sealer: sealer{vault: p.vault}}, new(Opened)
+	other := &Paged{sealer: sealer{vault: p.vault}}
+	opened := &Opened{reader: &pageReader{sealer: &other.sealer, file: disk.ReadableOf(file)}}
 	defer opened.Wipe()
 	copy(other.fileID[:], rest)
-	return other.read(file, opened) == nil && !opened.Interrupted
+	return other.read(opened) == nil && !opened.Interrupted
 }

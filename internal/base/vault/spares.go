@@ -46,14 +46,18 @@ func (p *Paged) thinSpares(f io.ReaderAt, overwrites map[uint32][]byte) {
 }
 
 // readSpares takes the pages that changes have left, and reports whether each is blank or has only spares.
-func (p *Paged) readSpares(file []byte, left []uint32) (tidy bool) {
+func (p *Paged) readSpares(r *pageReader, left []uint32) (tidy bool) {
 	p.spares = map[uint32][]SecretName{}
+	if len(left) == 0 {
+		return true
+	}
 	held := p.held()
 	for _, page := range left {
-		if slices.Equal(pageOf(file, page), blankPage[:]) {
+		contents := r.read(page, 1)
+		if slices.Equal(contents, blankPage[:]) {
 			continue
 		}
-		secrets, _ := p.openSecrets(pageOf(file, page), page)
+		secrets, _ := p.openSecrets(contents, page)
 		p.spares[page] = namesOf(secrets)
 		if clear(secrets); len(secrets) == 0 || slices.ContainsFunc(p.spares[page], func(name SecretName) bool { return !held[name] }) {
 			return false

@@ -97,35 +97,15 @@ func (p *Paged) Past(yield func(data []byte, end int) bool) {
 	if err != nil {
 		return
 	}
-	defer f.Close() //nolint:errcheck // it was only read
-	s := p.sealer
+	r := &pageReader{sealer: new(p.sealer), file: f}
+	defer r.close()
 	// A failed rewrite may have replaced the file all the same.
-	if _, _, rest, err := parseVersion(readPage(f, headerPage), p.vault.kind(), PagedVersion); err == nil {
-		copy(s.fileID[:], rest)
+	if _, _, rest, err := parseVersion(r.read(headerPage, 1), p.vault.kind(), PagedVersion); err == nil {
+		copy(r.fileID[:], rest)
 	}
-	var buffer []byte
-	defer func() { clear(buffer[:cap(buffer)]) }()
-	for last := (storedChange{end: firstChangePage}); ; {
-		c, intact := s.readData(f, last.end, &buffer)
-		if !intact || c.follows != last.id || !yield(c.data, offsetOf(c.end)) {
+	for c := range r.chain {
+		if !yield(c.data, offsetOf(c.end)) {
 			return
 		}
-		last = c
 	}
-}
-
-// readData is openData for a file that is not in memory.
-func (s *sealer) readData(f disk.Readable, page uint32, buffer *[]byte) (_ storedChange, intact bool) {
-	var count [countSize]byte
-	room := uint32(f.Size()/pageSize) - page
-	if _, err := f.ReadAt(count[:], int64(offsetOf(page))); err != nil || order.Uint32(count[:]) > room {
-		return storedChange{}, false
-	}
-	size := offsetOf(order.Uint32(count[:]))
-	if size > cap(*buffer) {
-		clear((*buffer)[:cap(*buffer)])
-		*buffer = make([]byte, size)
-	}
-	n, _ := f.ReadAt((*buffer)[:size], int64(offsetOf(page))) // a short read does not open
-	return s.openDataIn((*buffer)[:n], page, room)
 }

@@ -49,7 +49,7 @@ func (n *network) boot(id cluster.OperatorID, m *member, disk *memdisk.Disk) {
 		n.t.Fatal(err)
 	}
 	p := &process{network: n, member: m, shares: n.keys.ShareDB(id, n.records)}
-	for key := range p.shares.Validators {
+	for key := range p.shares.Validators.Keys {
 		if n.policies != nil {
 			p.shares.Change(key, func(v *sharedb.ValidatorShares) { v.Policies = n.policies })
 		}

@@ -68,7 +68,7 @@ func TestByzantineMembersWithEqualSharesHarmNobody(t *testing.T) {
 	for _, m := range s.Members {
 		c.Peers[m.ID] = manifest.OperatorRecord{ID: m.ID, Identity: m.Identity}
 	}
-	c.Validators[sharing.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{{Certificate: manifest.Certificate{Sharing: sharing}, Share: share, Doppelganger: sharedb.Passed}}, Indexed: true}
+	c.Validators.Set(sharing.PublicKey, sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{{Certificate: manifest.Certificate{Sharing: sharing}, Share: share, Doppelganger: sharedb.Passed}}, Indexed: true})
 	var seats *cluster.Cluster
 	if seats, _, err = c.InService(); len(seats.Validators()) == 0 {
 		t.Errorf("an honest member signs the sharing, verify says %v, and the member then never signs a duty: %v", tbls.CheckSharing(sharing.PublicKey, sharing.Shares, 5), err)

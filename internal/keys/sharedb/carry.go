@@ -57,7 +57,7 @@ func (c *Contents) WouldCarry(final *poolstate.State) (would bool) {
 }
 
 func (c *Contents) judge(final *poolstate.State, take func(key tbls.PublicKey, place int, f fate)) {
-	for key, v := range c.Validators {
+	for key, v := range c.Validators.Scan {
 		for place := range v.Generations {
 			if f := v.Generations[place].fateBy(final); f != awaiting {
 				take(key, place, f)
@@ -70,7 +70,7 @@ func (c *Contents) judge(final *poolstate.State, take func(key tbls.PublicKey, p
 // No share of an old log is dealt any more, so no pool is ever added.
 func (c *Contents) AwaitedOpenings() map[manifest.Digest]bool {
 	pools := map[manifest.Digest]bool{}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		for place := range v.Generations {
 			if s := &v.Generations[place]; s.awaitsOpening() && s.Share != nil {
 				pools[s.Pool] = true
@@ -88,7 +88,7 @@ func (c *Contents) AwaitedOpenings() map[manifest.Digest]bool {
 // Uncarried counts the validators in the stage NotMigrated, by the pool's id.
 func (c *Contents) Uncarried() map[manifest.Digest]int {
 	counts := map[manifest.Digest]int{}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		if v.Held() && c.StageOf(v) == NotMigrated {
 			counts[v.Newest().Pool]++
 		}
@@ -99,7 +99,7 @@ func (c *Contents) Uncarried() map[manifest.Digest]int {
 // CheckNotLeftOut fails for a new sharing whose generation we know, or have ended, by entries that the migration has left out.
 // Its handover could never come. Only a first import, which has none, can take the place of its like.
 func (c *Contents) CheckNotLeftOut(s *manifest.Sharing) error {
-	v, known := c.Validators[s.PublicKey]
+	v, known := c.Validators.Find(s.PublicKey)
 	if !known || v.Newest().Pool != s.Pool || !v.Newest().OfOldLog {
 		return nil
 	}

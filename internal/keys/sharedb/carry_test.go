@@ -38,14 +38,14 @@ func TestOnlyAnOpeningThatKeepsAnOldShareBringsItIntoService(t *testing.T) {
 		vault := NewContents(testpool.Identity(1), testpool.Record(1))
 		vault.AddPeers(testpool.Record(2), testpool.Record(3), testpool.Record(4))
 		share := CertifiedShare{Certificate: *c.cert, Share: testpool.Secret(9), Doppelganger: Passed}
-		vault.Validators[c.cert.PublicKey] = ValidatorShares{Generations: []CertifiedShare{share}, Indexed: true}
+		vault.Validators.Set(c.cert.PublicKey, ValidatorShares{Generations: []CertifiedShare{share}, Indexed: true})
 		for step, final := range []*poolstate.State{before, opened, before} { // the last is as after the loss of the log
 			want := c.want
 			if vault.Carry(final); step == 0 {
 				want = NotMigrated
 			}
 			_, signing, _ := vault.InService()
-			if got := vault.StageOf(vault.Validators[c.cert.PublicKey]); got != want || (len(signing) == 1) != (want == InService) {
+			if got := vault.StageOf(vault.Validators.Get(c.cert.PublicKey)); got != want || (len(signing) == 1) != (want == InService) {
 				t.Errorf("%s, after reading %d, is %s, and has %d shares in service; want %s", name, step, got, len(signing), want)
 			}
 			if awaits := want == NotMigrated; vault.AwaitedOpenings()[c.cert.Pool] != awaits || (vault.Uncarried()[c.cert.Pool] == 1) != awaits {
@@ -67,8 +67,8 @@ func TestAShareOfTheLaneAwaitsNoOpening(t *testing.T) {
 	repeat.OfOldLog = false
 	vault := NewContents(testpool.Identity(1), testpool.Record(1))
 	share := CertifiedShare{Certificate: repeat, Share: testpool.Secret(9), Doppelganger: Passed}
-	vault.Validators[repeat.PublicKey] = ValidatorShares{Generations: []CertifiedShare{share}, Indexed: true}
-	if vault.Carry(opened) || vault.StageOf(vault.Validators[repeat.PublicKey]) != InService || len(vault.AwaitedOpenings()) > 0 {
+	vault.Validators.Set(repeat.PublicKey, ValidatorShares{Generations: []CertifiedShare{share}, Indexed: true})
+	if vault.Carry(opened) || vault.StageOf(vault.Validators.Get(repeat.PublicKey)) != InService || len(vault.AwaitedOpenings()) > 0 {
 		t.Errorf("the opening has judged it: %+v", vault.Count())
 	}
 }

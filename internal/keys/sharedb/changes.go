@@ -58,7 +58,7 @@ type difference struct {
 func differenceOf(before, after *Contents) *difference {
 	d := &difference{before: before, news: *after, dropped: map[vault.SecretName]int{}}
 	d.news.Peers, d.GonePeers = compare(before.Peers, after.Peers)
-	d.news.Validators, d.GoneValidators = compare(before.Validators, after.Validators)
+	d.news.Validators, d.GoneValidators = after.Validators.differenceFrom(&before.Validators)
 	d.news.Pending, d.GonePending = compare(before.Pending, after.Pending)
 	d.news.Limits, d.GoneLimits = compare(before.Limits, after.Limits)
 	d.news.Pools, d.GonePools = compare(before.Pools, after.Pools)
@@ -70,7 +70,7 @@ func differenceOf(before, after *Contents) *difference {
 		}
 	}
 	for _, key := range d.touchedValidators() {
-		for _, held := range before.Validators[key].Generations {
+		for _, held := range before.Validators.Get(key).Generations {
 			drop(held.Share)
 		}
 	}
@@ -81,7 +81,7 @@ func differenceOf(before, after *Contents) *difference {
 }
 
 func (d *difference) touchedValidators() []tbls.PublicKey {
-	return slices.AppendSeq(slices.Clip(d.GoneValidators), maps.Keys(d.news.Validators))
+	return slices.AppendSeq(slices.Clip(d.GoneValidators), d.news.Validators.Keys)
 }
 
 func (d *difference) touchedPending() []manifest.Digest {
@@ -91,7 +91,7 @@ func (d *difference) touchedPending() []manifest.Digest {
 // dropsOtherSecrets reports whether a secret goes that lies in the records, where only a rewrite erases it.
 func (d *difference) dropsOtherSecrets() bool {
 	return slices.ContainsFunc(d.touchedValidators(), func(key tbls.PublicKey) bool {
-		return goes(d.before.Validators[key].Izar, d.news.Validators[key].Izar)
+		return goes(d.before.Validators.Get(key).Izar, d.news.Validators.Get(key).Izar)
 	}) || slices.ContainsFunc(d.touchedPending(), func(digest manifest.Digest) bool {
 		return goes(d.before.Pending[digest].Izar, d.news.Pending[digest].Izar)
 	})
@@ -124,9 +124,11 @@ func compare[K comparable, V any](before, after map[K]V) (different map[K]V, gon
 }
 
 // same first compares the values' own bytes, which settles nearly all: what they point to never changes.
-func same[V any](a, b *V) bool {
+func same[V any](a, b *V) bool { return sameBytes(a, b) || reflect.DeepEqual(a, b) }
+
+func sameBytes[V any](a, b *V) bool {
 	bytesOf := func(v *V) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
-	return bytes.Equal(bytesOf(a), bytesOf(b)) || reflect.DeepEqual(a, b)
+	return bytes.Equal(bytesOf(a), bytesOf(b))
 }
 
 func secretOf(share *tbls.SecretKey) *vault.Secret { return (*vault.Secret)(share.Bytes()) }
@@ -141,7 +143,7 @@ func (d *difference) change() *vault.Change {
 		_, err := w.Write(footerFormat.Encode(&d.footer))
 		return err
 	}
-	for _, v := range d.news.Validators {
+	for _, v := range d.news.Validators.Scan {
 		for i := range v.Generations {
 			d.keep(v.Generations[i].Share)
 		}
@@ -178,7 +180,7 @@ func nameOfShare(share *tbls.SecretKey) vault.SecretName {
 
 func (d *difference) stripValidator(e *entry) {
 	var notes []generationNote
-	earlier, all := d.before.Validators[e.Key].Generations, e.Validator.Generations
+	earlier, all := d.before.Validators.Get(e.Key).Generations, e.Validator.Generations
 	e.Validator.Generations = nil
 	for i := range all {
 		var note generationNote
@@ -229,18 +231,24 @@ func replayWith(opened *vault.Opened, repair func(*Contents)) (c *Contents, err 
 			return nil, err
 		}
 	}
-	c, repeats := &Contents{}, newRepeats()
-	for _, data := range opened.Data {
+	c, repeats, table := &Contents{}, newRepeats(), new(builder)
+	for data, err := range opened.Data {
+		if err != nil {
+			return nil, err
+		}
 		change, err := c.read(data, shares, repeats)
 		if err != nil {
 			return nil, err
 		}
-		c = c.after(change)
+		c = c.after(change, table)
 	}
+	table.trim(&c.Validators)
 	repair(c)
-	for _, v := range c.Validators {
-		if slices.ContainsFunc(v.Generations, func(held CertifiedShare) bool { return held.Share == erasedShare }) {
-			return nil, errMisfit
+	for _, v := range c.Validators.Scan {
+		for i := range v.Generations {
+			if v.Generations[i].Share == erasedShare {
+				return nil, errMisfit
+			}
 		}
 	}
 	for _, p := range c.Pending {
@@ -252,6 +260,7 @@ func replayWith(opened *vault.Opened, repair func(*Contents)) (c *Contents, err 
 		c.setLimit(name, limit)
 	}
 	c.mend()
+	c.Validators.settle()
 	return c, nil
 }
 
@@ -265,15 +274,14 @@ func (c *Contents) read(data []byte, shares sharesByName, repeats repeats) (*dif
 	if err != nil {
 		return nil, err
 	}
-	if len(data) > 0 || len(f.Validators) != len(next.Validators) || len(f.Pending) != len(next.Pending) {
+	if len(data) > 0 || len(f.Validators) != next.Validators.Len() || len(f.Pending) != len(next.Pending) {
 		return nil, errMisfit
 	}
-	for i, key := range slices.SortedFunc(maps.Keys(next.Validators), tbls.PublicKey.Compare) {
-		v := next.Validators[key]
-		if v.Generations, err = f.Validators[i].complete(v.Generations, c.Validators[key].Generations, shares); err != nil {
+	for i, key := range slices.SortedFunc(next.Validators.Keys, tbls.PublicKey.Compare) {
+		v := next.Validators.changed[key]
+		if v.Generations, err = f.Validators[i].complete(v.Generations, c.Validators.Get(key).Generations, shares); err != nil {
 			return nil, err
 		}
-		next.Validators[key] = v
 	}
 	for i, digest := range slices.SortedFunc(maps.Keys(next.Pending), compareDigests) {
 		p := next.Pending[digest]
@@ -283,11 +291,18 @@ func (c *Contents) read(data []byte, shares sharesByName, repeats repeats) (*dif
 	return &difference{before: c, news: *next, footer: *f}, nil
 }
 
-// after returns the state after a change that it has read. It uses both up.
-func (c *Contents) after(change *difference) *Contents {
+// after returns the state after a change that it has read. It uses both up. The builder is the same for all changes.
+func (c *Contents) after(change *difference, table *builder) *Contents {
 	next, f := &change.news, &change.footer
 	next.Peers = merge(c.Peers, next.Peers, f.GonePeers)
-	next.Validators = merge(c.Validators, next.Validators, f.GoneValidators)
+	for _, key := range f.GoneValidators {
+		c.Validators.Delete(key)
+	}
+	for key, v := range next.Validators.changed {
+		c.Validators.put(key, v)
+	}
+	table.take(&c.Validators)
+	next.Validators = c.Validators
 	next.Pending = merge(c.Pending, next.Pending, f.GonePending)
 	next.Limits = merge(c.Limits, next.Limits, f.GoneLimits)
 	next.Pools = merge(c.Pools, next.Pools, f.GonePools)

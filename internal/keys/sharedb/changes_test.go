@@ -36,14 +36,14 @@ func update(db *DB, change func(*Contents)) error {
 
 func withValidators(t *testing.T, count int) *Contents {
 	c := sampleContents(t)
-	held := c.Validators[tbls.PublicKey{1}].Generations[0]
-	for _, v := range c.Validators { // a sample's share has the same bytes as its other fields
+	held := c.Validators.Get(tbls.PublicKey{1}).Generations[0]
+	for _, v := range c.Validators.All { // a sample's share has the same bytes as its other fields
 		v.Generations[0].Share = newShare()
 	}
 	clear(c.Pending)
 	for i := range count {
 		held.Share = newShare()
-		c.Validators[tbls.PublicKey{byte(i), byte(i >> 8), 1}] = ValidatorShares{Generations: []CertifiedShare{held}}
+		c.Validators.Set(tbls.PublicKey{byte(i), byte(i >> 8), 1}, ValidatorShares{Generations: []CertifiedShare{held}})
 	}
 	return c
 }
@@ -79,7 +79,7 @@ func changeAtRandom(c *Contents, random *mathrand.Rand) {
 	case 6:
 		c.Change(key, func(v *ValidatorShares) { v.Generations[0].Share = nil; v.Index++ })
 	case 7:
-		delete(c.Validators, key)
+		c.Validators.Delete(key)
 	case 8:
 		c.End(GenerationName{PublicKey: key, Generation: random.Uint32N(40)}, duty.Watermark{Slot: duty.Slot(random.Uint32())}, manifest.Digest{})
 	case 9:
@@ -91,11 +91,18 @@ func changeAtRandom(c *Contents, random *mathrand.Rand) {
 	}
 }
 
+func recordsOf(opened *vault.Opened) (records []byte) {
+	for data, err := range opened.Data {
+		records = append(records, must(data, err)...)
+	}
+	return records
+}
+
 // expectOnlyItsShares fails if the file has a secret too many or too few, or a share among its records.
 func expectOnlyItsShares(t *testing.T, fs disk.FS, c *Contents) {
 	t.Helper()
 	_, opened, err := vault.OpenPaged(fs, File, kind, password)
-	records := slices.Concat(must(opened, err).Data...)
+	records := recordsOf(must(opened, err))
 	var want []vault.Secret
 	for share := range c.shares {
 		want = append(want, *secretOf(share))
@@ -151,11 +158,11 @@ func TestADroppedIzarKeyLeavesTheFile(t *testing.T) {
 	db := must(Create(fs, password, vault.Light, withValidators(t, 20)))
 	isThere := func() bool {
 		_, opened, err := vault.OpenPaged(fs, File, kind, password)
-		return bytes.Contains(slices.Concat(must(opened, err).Data...), codec.Marshal(holding))
+		return bytes.Contains(recordsOf(must(opened, err)), codec.Marshal(holding))
 	}
 	must(0, update(db, func(c *Contents) { c.Change(key, func(v *ValidatorShares) { v.Izar = &holding }) }))
 	was := isThere()
-	if must(0, update(db, func(c *Contents) { delete(c.Validators, key) })); !was || isThere() {
+	if must(0, update(db, func(c *Contents) { c.Validators.Delete(key) })); !was || isThere() {
 		t.Errorf("the key was in the file: %v, and is: %v", was, isThere())
 	}
 	pending := PendingShare{Izar: &holding}
@@ -176,8 +183,8 @@ func TestAnInterruptedErasureIsFinished(t *testing.T) {
 		}
 		return nil
 	})
-	must(0, update(db, func(c *Contents) { clear(c.Validators) }))
-	if db = must(Open(crashed, password)); !db.interrupted || len(db.Contents().Validators) > 0 {
+	must(0, update(db, func(c *Contents) { c.Validators.Clear() }))
+	if db = must(Open(crashed, password)); !db.interrupted || db.Contents().Validators.Len() > 0 {
 		t.Fatal("the crash did not come between the two steps")
 	}
 	must(db.FinishLastSave())

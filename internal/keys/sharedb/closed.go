@@ -35,7 +35,7 @@ func (c *Contents) Closed(name GenerationName) bool {
 
 // needsNoLimit is false while we have a certificate of the generation, whose share may go by the limit alone.
 func (c *Contents) needsNoLimit(name GenerationName) bool {
-	return c.Closed(name) && c.Validators[name.PublicKey].Latest(name.Generation) == nil
+	return c.Closed(name) && c.Validators.Get(name.PublicKey).Latest(name.Generation) == nil
 }
 
 func (c *Contents) dropClosedLimits() {

@@ -9,14 +9,14 @@ import (
 
 func TestAClosedGenerationNeedsItsLimitOnlyBesideAShare(t *testing.T) {
 	c := sampleContents(t)
-	held := &c.Validators[[48]byte{1}].Generations[0]
+	held := &c.Validators.Get([48]byte{1}).Generations[0]
 	held.PublicKey, held.Generation = [48]byte{1}, 1
 	name := func(generation uint32) GenerationName { return GenerationName{held.Pool, held.PublicKey, generation} }
 	for generation := range uint32(4) {
 		c.End(name(generation), duty.Watermark{Target: 9}, manifest.Digest{})
 	}
 	backup := c.Clone()
-	clear(backup.Validators)
+	backup.Validators.Clear()
 	c.End(name(2+openGenerations), duty.Watermark{Target: 99}, manifest.Digest{})
 	c.dropClosedLimits()
 	db, _, err := open(t, encoded(t, c))

@@ -24,8 +24,10 @@ func BenchmarkLargeVault(b *testing.B) {
 		}
 		held.Gwei, held.Receipts = 32e9, slices.Repeat([]manifest.Signature{receipt}, 4)
 	})
-	for v := c.Validators[key]; len(c.Validators) < 20_000; c.Validators[key] = v {
-		binary.BigEndian.PutUint32(key[:], uint32(len(c.Validators)))
+	for v := c.Validators.Get(key); c.Validators.Len() < 20_000; c.Validators.Set(key, v) {
+		binary.BigEndian.PutUint32(key[:], uint32(c.Validators.Len()))
+		v.Generations = slices.Clone(v.Generations)
+		v.Newest().PublicKey = key
 	}
 	folder, password := ok(disk.OS(b.TempDir())), vault.PasswordOf("for tests only")
 	db := ok(sharedb.Create(folder, password, vault.Light, c))

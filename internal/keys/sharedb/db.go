@@ -43,15 +43,14 @@ type DB struct {
 // NewContents returns the contents of an operator that has no seat yet.
 func NewContents(identity ed25519.PrivateKey, record manifest.OperatorRecord) *Contents {
 	return &Contents{
-		Identity:   identity,
-		Record:     record,
-		Peers:      map[cluster.OperatorID]manifest.OperatorRecord{},
-		Validators: map[tbls.PublicKey]ValidatorShares{},
-		Pending:    map[manifest.Digest]PendingShare{},
-		Limits:     map[GenerationName]Limit{},
-		Pools:      map[manifest.Digest]PoolMark{},
-		Histories:  map[tbls.PublicKey]duty.Watermark{},
-		lastEnded:  map[keyName]uint32{},
+		Identity:  identity,
+		Record:    record,
+		Peers:     map[cluster.OperatorID]manifest.OperatorRecord{},
+		Pending:   map[manifest.Digest]PendingShare{},
+		Limits:    map[GenerationName]Limit{},
+		Pools:     map[manifest.Digest]PoolMark{},
+		Histories: map[tbls.PublicKey]duty.Watermark{},
+		lastEnded: map[keyName]uint32{},
 	}
 }
 
@@ -61,6 +60,8 @@ func Create(fs disk.FS, password vault.Password, cost vault.Cost, c *Contents) (
 	if err != nil {
 		return nil, err
 	}
+	c = c.Clone()
+	c.Validators.settle()
 	return newDB(file, c), nil
 }
 
@@ -90,16 +91,24 @@ func openFile(fs disk.FS, name string, password vault.Password) (*DB, error) {
 	defer opened.Wipe()
 	var c *Contents
 	if opened.Unpaged {
-		c, err = decode(opened.Data[0])
+		c, err = decode(opened.Contents)
 	} else {
 		c, err = replay(opened)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w: %w", name, vault.ErrVersion, err)
+		return nil, explain(name, err)
 	}
 	db := newDB(file, c)
 	db.interrupted, db.unsynced = opened.Interrupted, true
 	return db, nil
+}
+
+// explain says why the changes of a vault that has opened cannot be read.
+func explain(name string, err error) error {
+	if errors.As(err, new(vault.RereadError)) {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return fmt.Errorf("%s: %w: %w", name, vault.ErrVersion, err)
 }
 
 func newDB(file *vault.Paged, c *Contents) *DB {
@@ -149,6 +158,7 @@ func (db *DB) Update(change func(*Contents) bool) error {
 	if db.failed.Store(err != nil); err != nil {
 		return fmt.Errorf("cannot save the keys; check the disk: %w", err)
 	}
+	c.Validators.settle()
 	db.contents.Store(c)
 	wait.Signal(db.changed)
 	return nil

@@ -15,7 +15,7 @@ const MostLeftUnstaked = 3
 // LeftUnstaked returns, by pool, the validators whose newest share we lack, and that are not known to have been staked.
 func (c *Contents) LeftUnstaked() map[manifest.Digest][]tbls.PublicKey {
 	left := map[manifest.Digest][]tbls.PublicKey{}
-	for key, v := range c.Validators {
+	for key, v := range c.Validators.Scan {
 		if newest := v.Newest(); newest.Share == nil && !v.Staked {
 			left[newest.Pool] = append(left[newest.Pool], key)
 		}

@@ -71,12 +71,12 @@ func (c *Contents) size() int {
 		limitSize   = 192
 		historySize = 96
 	)
-	size := 4096 + entrySize*(len(c.Peers)+len(c.Validators)+len(c.Pending)) + limitSize*len(c.Limits)
+	size := 4096 + entrySize*(len(c.Peers)+c.Validators.Len()+len(c.Pending)) + limitSize*len(c.Limits)
 	size += historySize * len(c.Histories)
 	for _, file := range c.Enclosed {
 		size += entrySize + len(file.Data)
 	}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		size += entrySize * (len(v.Generations) - 1)
 		for i := range v.Generations {
 			size += memberSize * len(v.Generations[i].Members)
@@ -90,7 +90,7 @@ func (c *Contents) size() int {
 
 // encodeAs writes the same bytes for the same contents. The two functions may change a copy of each record first.
 func (c *Contents) encodeAs(w io.Writer, editEntry func(*entry), editPending func(*PendingShare)) error {
-	h := head{c.Identity, c.Record, c.Peers, len(c.Validators), len(c.Pending), len(c.Limits), nil, nil, c.Enclosed, c.Unknown}
+	h := head{c.Identity, c.Record, c.Peers, c.Validators.Len(), len(c.Pending), len(c.Limits), nil, nil, c.Enclosed, c.Unknown}
 	for _, key := range slices.SortedFunc(maps.Keys(c.Histories), tbls.PublicKey.Compare) {
 		h.Histories = append(h.Histories, historyEntry{key, c.Histories[key]})
 	}
@@ -101,8 +101,8 @@ func (c *Contents) encodeAs(w io.Writer, editEntry func(*entry), editPending fun
 	_, err := w.Write(record)
 	defer func() { clear(record[:cap(record)]) }()
 	var e entry
-	for _, key := range slices.SortedFunc(maps.Keys(c.Validators), tbls.PublicKey.Compare) {
-		if e = (entry{key, c.Validators[key]}); err == nil {
+	for _, key := range slices.SortedFunc(c.Validators.Keys, tbls.PublicKey.Compare) {
+		if e = (entry{key, c.Validators.Get(key)}); err == nil {
 			editEntry(&e)
 			record = entryFormat.Append(record[:0], &e)
 			_, err = w.Write(record)
@@ -148,6 +148,7 @@ func decode(data []byte) (*Contents, error) {
 		return nil, errMiscounted
 	}
 	c.mend()
+	c.Validators.settle()
 	return c, nil
 }
 
@@ -161,7 +162,7 @@ func decodeRecords(data []byte, repeats repeats) (_ *Contents, rest []byte, _ er
 		h.Identity,
 		h.Self,
 		map[cluster.OperatorID]manifest.OperatorRecord{},
-		make(map[tbls.PublicKey]ValidatorShares, max(0, min(h.Validators, len(data)/len(tbls.PublicKey{})))),
+		Validators{},
 		map[manifest.Digest]PendingShare{},
 		map[GenerationName]Limit{},
 		map[manifest.Digest]PoolMark{},
@@ -183,7 +184,7 @@ func decodeRecords(data []byte, repeats repeats) (_ *Contents, rest []byte, _ er
 			return nil, nil, fmt.Errorf("validator %d of %d: %w", i+1, h.Validators, err)
 		}
 		repeats.share(&e.Validator)
-		c.Validators[e.Key] = e.Validator
+		c.Validators.put(e.Key, &e.Validator)
 	}
 	for i := range h.Pending {
 		var p *PendingShare
@@ -199,7 +200,7 @@ func decodeRecords(data []byte, repeats repeats) (_ *Contents, rest []byte, _ er
 		}
 		c.setLimit(l.Name, l.Limit)
 	}
-	if len(c.Limits) != h.Limits || len(c.Validators) != h.Validators || len(c.Pending) != h.Pending {
+	if len(c.Limits) != h.Limits || c.Validators.Len() != h.Validators || len(c.Pending) != h.Pending {
 		return nil, nil, errMiscounted
 	}
 	return c, data, nil

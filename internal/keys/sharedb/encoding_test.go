@@ -73,13 +73,13 @@ func sampleContents(t *testing.T) *Contents {
 	handedOver.Doppelganger = DoppelgangerCheck{DoppelgangerDetected, 11, 13}
 	c.End(NameOf(&handedOver.Sharing), duty.Watermark{Source: 10, Target: 12, Slot: 384}, manifest.Digest{5})
 	c.Pools[handedOver.Pool] = samples.Fill[PoolMark]()
-	c.Validators[tbls.PublicKey{1}] = ValidatorShares{
+	c.Validators.Set(tbls.PublicKey{1}, ValidatorShares{
 		Generations: []CertifiedShare{handedOver, {Certificate: handedOver.Certificate}}, Former: []manifest.Key{{4}}, Index: 70, Indexed: true,
 		History:  duty.Watermark{Source: 3, Target: 4, Slot: 128},
 		Policies: []duty.PolicyChange{samples.Fill[duty.PolicyChange]()},
-	}
-	c.Validators[tbls.PublicKey{2}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share, Doppelganger: DoppelgangerCheck{DoppelgangerChecking, 13, 15}}}}
-	c.Validators[tbls.PublicKey{3}] = ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share, Doppelganger: Passed}}}
+	})
+	c.Validators.Set(tbls.PublicKey{2}, ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share, Doppelganger: DoppelgangerCheck{DoppelgangerChecking, 13, 15}}}})
+	c.Validators.Set(tbls.PublicKey{3}, ValidatorShares{Generations: []CertifiedShare{{Share: pending.Share, Doppelganger: Passed}}})
 	return c
 }
 
@@ -87,7 +87,7 @@ func TestSampleRecords(t *testing.T) {
 	samples.CheckFilled(t, headFormat)
 	samples.CheckFilled(t, pendingFormat)
 	samples.CheckFilled(t, limitFormat)
-	samples.Check(t, entryFormat, entry{tbls.PublicKey{1}, sampleContents(t).Validators[tbls.PublicKey{1}]})
+	samples.Check(t, entryFormat, entry{tbls.PublicKey{1}, sampleContents(t).Validators.Get(tbls.PublicKey{1})})
 }
 
 func TestSampleVaultContents(t *testing.T) {
@@ -96,7 +96,7 @@ func TestSampleVaultContents(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := db.Contents(); !reflect.DeepEqual(got, want) || got.Record.Verify() != nil {
+	if got := db.Contents(); !Equal(got, want) || got.Record.Verify() != nil {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
@@ -112,16 +112,16 @@ func TestAVaultOfVersion2OpensWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := db.Contents()
-	if saved, err := Open(fs, password); err != nil || !reflect.DeepEqual(saved.Contents(), c) {
+	if saved, err := Open(fs, password); err != nil || !Equal(saved.Contents(), c) {
 		t.Errorf("it changes as it is saved in this version: %v", err)
 	}
-	if len(c.Peers) != 1 || len(c.Pending) != 1 || len(c.Limits) != 1 || len(c.Validators) != 3 || c.Record.Verify() != nil {
+	if len(c.Peers) != 1 || len(c.Pending) != 1 || len(c.Limits) != 1 || c.Validators.Len() != 3 || c.Record.Verify() != nil {
 		t.Fatalf("it has lost something: %+v", c)
 	}
 	for key, want := range map[tbls.PublicKey]DoppelgangerCheck{
 		{1}: {DoppelgangerDetected, 11, 2}, {2}: {DoppelgangerChecking, 13, 0}, {3}: Passed,
 	} {
-		held := c.Validators[key].Generations[0]
+		held := c.Validators.Get(key).Generations[0]
 		if held.Doppelganger != want || held.Share == nil || !held.OfOldLog || !bytes.Contains(stored, held.Share.Bytes()) {
 			t.Errorf("validator %d has the check %+v, want %+v with its share", key[0], held.Doppelganger, want)
 		}
@@ -206,7 +206,7 @@ func TestFieldsOfALaterBuildSurviveASave(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if change(c); !reflect.DeepEqual(db.Contents(), c) || db.Contents().Record.Verify() != nil {
+	if change(c); !Equal(db.Contents(), c) || db.Contents().Record.Verify() != nil {
 		t.Errorf("got %+v, want %+v", db.Contents(), c)
 	}
 }
@@ -224,7 +224,7 @@ func TestEveryFieldOfTheContentsIsStored(t *testing.T) {
 			t.Errorf("sampleContents leaves %s zero, so nothing shows that it is stored", field.Name)
 		}
 	}
-	if !reflect.DeepEqual(got, want) {
+	if !Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
@@ -241,7 +241,7 @@ func TestAVaultWithADeeplyNestedUnknownFieldOpens(t *testing.T) {
 		}
 		accepted++
 		c := sampleContents(t)
-		c.Validators[tbls.PublicKey{1}].Generations[0].Certificate = received
+		c.Validators.Get(tbls.PublicKey{1}).Generations[0].Certificate = received
 		if _, err := decode(encoded(t, c)); err != nil {
 			t.Fatalf("a field %d lists deep was accepted and saved, and now: %v", depth, err)
 		}

@@ -24,7 +24,7 @@ type logged struct {
 // EndUnbacked ends our earlier generations by a verified certificate that no log backs, and reports whether that changed
 // anything. Anybody can make up a certificate, so it counts only if a committee that we know has signed its handovers.
 func (c *Contents) EndUnbacked(cert *manifest.Certificate) (changed bool) {
-	v, known := c.Validators[cert.PublicKey]
+	v, known := c.Validators.Find(cert.PublicKey)
 	if !known {
 		return false
 	}
@@ -38,7 +38,7 @@ func (c *Contents) EndUnbacked(cert *manifest.Certificate) (changed bool) {
 // endBefore ends each generation before a certificate's of which we are, or were, a member. It reports whether that
 // changed anything. The caller has verified the certificate, and knows its former members to be the true ones.
 func (c *Contents) endBefore(cert *manifest.Certificate, log logged) (changed bool) {
-	for place, held := range c.Validators[cert.PublicKey].Generations {
+	for place, held := range c.Validators.Get(cert.PublicKey).Generations {
 		if held.Pool != cert.Pool || held.Generation >= cert.Generation {
 			continue
 		}
@@ -50,7 +50,7 @@ func (c *Contents) endBefore(cert *manifest.Certificate, log logged) (changed bo
 	if slices.Contains(cert.Former, c.Record.Member()) {
 		changed = c.End(NameBefore(&cert.Sharing), cert.LowWatermark, cert.Digest()) || changed
 	}
-	for _, held := range c.Validators[cert.PublicKey].Generations {
+	for _, held := range c.Validators.Get(cert.PublicKey).Generations {
 		if held.Pool == cert.Pool && held.Generation+1 < cert.Generation {
 			changed = c.End(NameOf(&held.Sharing), cert.LowWatermark, manifest.Digest{}) || changed
 		}
@@ -108,7 +108,7 @@ func (v *ValidatorShares) keepPartings(self manifest.Member, certified []Certifi
 // last is our newest. A peer with no log can check only what its own committee has signed. So if that committee has
 // handed over to other members since, the certificate of that comes first.
 func (c *Contents) NewsFor(key tbls.PublicKey, generations uint32) []*manifest.Certificate {
-	v, known := c.Validators[key]
+	v, known := c.Validators.Find(key)
 	if !known {
 		return nil
 	}
@@ -139,7 +139,7 @@ func (c *Contents) OpenHandovers(epoch duty.Epoch) (open int) {
 	if len(c.Limits) == 0 {
 		return 0
 	}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		newest := v.Newest()
 		if limit, stored := c.Limit(NameOf(&newest.Sharing)); stored && newest.Share != nil && limit.Watermark.Target <= epoch {
 			open++

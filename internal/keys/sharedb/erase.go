@@ -10,13 +10,13 @@ import (
 // Replaced returns the newest sharing of each validator of which we also hold an older share, certified or pending.
 func (c *Contents) Replaced() map[tbls.PublicKey]*CertifiedShare {
 	replaced := map[tbls.PublicKey]*CertifiedShare{}
-	for key, v := range c.Validators {
+	for key, v := range c.Validators.Scan {
 		if len(v.Generations) > 1 {
-			replaced[key] = v.Newest()
+			replaced[key] = c.Validators.Get(key).Newest()
 		}
 	}
 	for _, p := range c.Pending {
-		v, known := c.Validators[p.PublicKey]
+		v, known := c.Validators.Find(p.PublicKey)
 		if known && v.Newest().replaces(&p) {
 			replaced[p.PublicKey] = v.Newest()
 		}
@@ -35,7 +35,7 @@ func (s *CertifiedShare) replaces(p *PendingShare) bool {
 func (c *Contents) Erase(proved []*CertifiedShare) int {
 	newest := map[tbls.PublicKey]*CertifiedShare{}
 	for _, s := range proved {
-		v, known := c.Validators[s.PublicKey]
+		v, known := c.Validators.Find(s.PublicKey)
 		if known && v.Newest().Digest() == s.Digest() {
 			newest[s.PublicKey] = s
 			c.Change(s.PublicKey, func(v *ValidatorShares) {

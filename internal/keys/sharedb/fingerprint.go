@@ -11,7 +11,7 @@ import (
 
 // NeedsAnyBackup reports whether the fingerprint is other than zero, as a rule at once.
 func (c *Contents) NeedsAnyBackup() bool {
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		if slices.ContainsFunc(v.Generations, func(held CertifiedShare) bool { return held.Share != nil }) {
 			return true
 		}
@@ -28,7 +28,7 @@ func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 		hash := sha256.Sum256(item)
 		subtle.XORBytes(fingerprint[:], fingerprint[:], hash[:])
 	}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		for i := range v.Generations {
 			held := &v.Generations[i]
 			if held.Share == nil {

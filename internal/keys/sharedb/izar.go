@@ -53,7 +53,7 @@ func (c *Contents) AddIzarKey(h *izarkey.Holding) error {
 
 func (c *Contents) checkIzarKey(h *izarkey.Holding) error {
 	charter, seating := &h.Certificate.Charter, h.Seatings[len(h.Seatings)-1]
-	v := c.Validators[tbls.PublicKey(charter.Validator)]
+	v := c.Validators.Get(tbls.PublicKey(charter.Validator))
 	sharing := v.Latest(seating.Generation)
 	isStranger := func(member manifest.Key) bool { return sharing.Members.PlaceOf(member) < 0 }
 	switch {
@@ -73,7 +73,8 @@ func (c *Contents) checkIzarKey(h *izarkey.Holding) error {
 
 // IzarKey returns our part of a validator's leanXMSS key, or nil.
 func (c *Contents) IzarKey(validator tbls.PublicKey) *izarkey.Holding {
-	return c.Validators[validator].Izar
+	v, _ := c.Validators.findIn(&unpacker{}, validator)
+	return v.Izar
 }
 
 // describeIzarKey returns a holding as package cluster needs it, or nil unless it signs in the validator's generation.
@@ -100,7 +101,7 @@ func (c *Contents) IzarKeys() map[ValidatorID]*izarkey.Holding {
 			keys[IDOf(&p.Sharing)] = p.Izar
 		}
 	}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		if v.Izar != nil {
 			keys[IDOf(&v.Newest().Sharing)] = v.Izar
 		}
@@ -128,7 +129,7 @@ func (p *PendingShare) isOf(pool manifest.Digest, logged *poolstate.Validator) b
 // SetIzarKey replaces what IzarKeyOf returns. A newcomer gets its part before the handover, and so before its certificate.
 // Until then the part lies with its pending shares.
 func (c *Contents) SetIzarKey(pool manifest.Digest, logged *poolstate.Validator, h *izarkey.Holding) {
-	if v, known := c.Validators[logged.PublicKey]; known && v.Newest().Pool == pool {
+	if v, known := c.Validators.Find(logged.PublicKey); known && v.Newest().Pool == pool {
 		c.Change(logged.PublicKey, func(v *ValidatorShares) { v.Izar = h })
 		h = nil
 	}

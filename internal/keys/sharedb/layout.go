@@ -63,9 +63,10 @@ type layout struct {
 	present *Contents
 	ids     map[manifest.Key]cluster.OperatorID
 	// past is the old file, as far as we have read it. The new file has each subject in that form, unless it is done.
-	past *Contents
+	past  *Contents
+	table builder // of past
 	// hollow has the entries that the new file has instead of past's: see noteHollow.
-	hollow map[tbls.PublicKey]ValidatorShares
+	hollow Validators
 	done   map[subject]bool // the new file has its present form, or the open part does
 	// unplaced counts the present shares that no part has yet. A copy too many would outlive its erasure.
 	unplaced map[vault.SecretName]int
@@ -84,7 +85,7 @@ func (c *Contents) byAge(past iter.Seq2[[]byte, int]) vault.Whole {
 	return func(yield func(*vault.Change) bool) {
 		l := &layout{
 			belongings: newBelongings(), present: c, ids: c.LocalIDs(), past: &Contents{},
-			hollow: map[tbls.PublicKey]ValidatorShares{}, done: map[subject]bool{}, unplaced: map[vault.SecretName]int{}, at: vault.EmptySize, yield: yield,
+			done: map[subject]bool{}, unplaced: map[vault.SecretName]int{}, at: vault.EmptySize, yield: yield,
 		}
 		l.note(c)
 		shares, repeats := sharesByName{}, newRepeats()
@@ -106,7 +107,7 @@ func (c *Contents) byAge(past iter.Seq2[[]byte, int]) vault.Whole {
 
 // shares yields each share, certified or pending.
 func (c *Contents) shares(yield func(*tbls.SecretKey) bool) {
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		for i := range v.Generations {
 			if share := v.Generations[i].Share; share != nil && !yield(share) {
 				return
@@ -125,7 +126,7 @@ func (l *layout) follow(change *difference, end int) {
 	l.note(&change.news)
 	subjects := l.withPeers(slices.DeleteFunc(change.subjects(), l.isDone))
 	was := l.written(subjects...)
-	l.past = l.past.after(change)
+	l.past = l.past.after(change, &l.table)
 	if !l.bringUp(was, subjects, subjectsInPart, end) && !l.bringUp(was, subjects, math.MaxInt, end) {
 		l.noteHollow(subjects)
 		l.repeat(was, subjects, end)
@@ -141,16 +142,16 @@ func (l *layout) noteHollow(subjects []subject) {
 		if s.kind != aKey {
 			continue
 		}
-		v, known := c.Validators[s.name]
-		first, wasHollow := l.hollow[s.name]
+		v, known := c.Validators.Find(s.name)
+		first, wasHollow := l.hollow.Find(s.name)
 		switch {
 		case !known || v.Generations[0].Share != erasedShare:
-			delete(l.hollow, s.name)
+			l.hollow.Delete(s.name)
 		case !wasHollow:
-			l.hollow[s.name] = v
+			l.hollow.Set(s.name, v)
 		case hasMore(v.Izar, first.Izar):
 			first.Izar = v.Izar
-			l.hollow[s.name] = first
+			l.hollow.Set(s.name, first)
 		}
 	}
 }
@@ -161,8 +162,10 @@ func (l *layout) isDone(s subject) bool { return l.done[s] }
 func (l *layout) written(subjects ...subject) *Contents {
 	c := l.only(l.past, subjects...)
 	l.dropErased(c, l.present)
-	for key := range c.Validators {
-		copyEntries(c.Validators, l.hollow, key)
+	for key := range c.Validators.Keys {
+		if v, isHollow := l.hollow.Find(key); isHollow {
+			c.Validators.Set(key, v)
+		}
 	}
 	return c
 }
@@ -181,7 +184,7 @@ func (l *layout) withPeers(subjects []subject) []subject {
 		if s.kind != aKey {
 			continue
 		}
-		if v, known := l.present.Validators[s.name]; known {
+		if v, known := l.present.Validators.Find(s.name); known {
 			v.EachParty(need)
 		}
 		for _, digest := range l.pending[s.name] {

@@ -77,7 +77,7 @@ func (l *life) deal(c *Contents, key tbls.PublicKey) {
 	p := PendingShare{Share: newShare()}
 	p.PublicKey, p.Shares = key, make([]tbls.PublicKey, 4+3*l.random.IntN(2))
 	must(rand.Read(p.Transcript[:]))
-	if v, known := c.Validators[key]; known {
+	if v, known := c.Validators.Find(key); known {
 		p.Generation, p.Former = v.Newest().Generation+1, v.Newest().Members
 	}
 	for range p.Shares {
@@ -127,7 +127,7 @@ func (l *life) step(c *Contents, key tbls.PublicKey, what int) {
 	case what == 9:
 		c.Change(key, func(v *ValidatorShares) { v.Index, v.Indexed = duty.ValidatorIndex(l.random.Uint32()), true })
 	case what == 10:
-		delete(c.Validators, key)
+		c.Validators.Delete(key)
 		maps.DeleteFunc(c.Pending, func(_ manifest.Digest, p PendingShare) bool { return p.PublicKey == key })
 		c.ForgetUnusedPeers()
 	case what == 11:
@@ -159,7 +159,7 @@ func (l *life) anyChange(c *Contents) {
 
 // publicForm is a key's limits and history, and some of its entry if that is wanted.
 func publicForm(c *Contents, key tbls.PublicKey, withEntry bool) (form []any) {
-	if v, known := c.Validators[key]; known && withEntry {
+	if v, known := c.Validators.Find(key); known && withEntry {
 		form = append(form, v.Newest().Transcript, v.Index, len(v.Policies), len(v.Former))
 	}
 	limits := 0
@@ -174,7 +174,7 @@ func publicForm(c *Contents, key tbls.PublicKey, withEntry bool) (form []any) {
 // sharings returns the sharing of each share.
 func sharings(c *Contents) map[vault.SecretName]*manifest.Sharing {
 	found := map[vault.SecretName]*manifest.Sharing{}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.All {
 		for i, held := range v.Generations {
 			found[nameOfShare(held.Share)] = &v.Generations[i].Sharing
 		}
@@ -195,7 +195,7 @@ func (l *life) checkFile() {
 	}
 	expectOnlyItsShares(l.T, l.fs, present)
 	_, all, err := vault.SalvagePaged(l.fs, File, kind, password) // with the spares
-	held, records, kept := sharings(present), slices.Concat(must(all, err).Data...), encoded(l.T, present)
+	held, records, kept := sharings(present), recordsOf(must(all, err)), encoded(l.T, present)
 	if slices.ContainsFunc(all.Secrets, func(s vault.Secret) bool { return held[s.Name()] == nil }) ||
 		slices.ContainsFunc(l.izar, func(k txmss.Key) bool { return bytes.Contains(records, k[:]) && !bytes.Contains(kept, k[:]) }) {
 		l.Fatalf("after %d saves, the file has an erased secret", len(l.states))
@@ -236,7 +236,7 @@ func (l *life) checkCopy(sized int) {
 			fail("it has a share, and lacks a member's record")
 		}
 	}
-	for key, v := range then.Validators {
+	for key, v := range then.Validators.All {
 		h, still := v.Izar, now.IzarKey(key)
 		if h == nil || still == nil || !maps.Equal(h.Masks, still.Masks) {
 			continue
@@ -248,7 +248,7 @@ func (l *life) checkCopy(sized int) {
 		}
 	}
 	for s := range then.subjects {
-		hasEntry := len(got.Validators[s.name].Generations) > 0 && got.Validators[s.name].Held() // or it counts for nothing
+		hasEntry := len(got.Validators.Get(s.name).Generations) > 0 && got.Validators.Get(s.name).Held() // or it counts for nothing
 		form := publicForm(got, s.name, hasEntry)
 		isForm := func(c *Contents) bool { return reflect.DeepEqual(publicForm(c, s.name, hasEntry), form) }
 		if s.kind == aKey && !slices.ContainsFunc(l.states[sized:], isForm) {

@@ -28,7 +28,7 @@ func (c *Contents) Taken() map[ValidatorID]bool {
 	for _, p := range c.Pending {
 		taken[IDOf(&p.Sharing)] = true
 	}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		if v.Newest().Share != nil {
 			taken[IDOf(&v.Newest().Sharing)] = true
 		}
@@ -42,7 +42,7 @@ func (c *Contents) Taken() map[ValidatorID]bool {
 // Outgoing counts the validators that have moved on, and of which we still hold an earlier share. Their new members
 // choose when we erase it.
 func (c *Contents) Outgoing() (outgoing int) {
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		if v.Held() && v.Newest().Share == nil && !v.Withdrawn {
 			outgoing++
 		}
@@ -112,7 +112,7 @@ func (c *Contents) FirstCertificates(final *poolstate.State) (certificates []*ma
 
 // CheckFits fails if we know a sharing's key as another validator, or its generation as another sharing's.
 func (c *Contents) CheckFits(s *manifest.Sharing) error {
-	v, known := c.Validators[s.PublicKey]
+	v, known := c.Validators.Find(s.PublicKey)
 	if !known {
 		return nil
 	}
@@ -188,10 +188,10 @@ func (c *Contents) Learn(cert Backed, beforeGenesis bool) (changed bool) {
 	})
 	limited := c.endBefore(cert.Certificate, log)
 	// The certificate may be older than our newest, and then its own generation has ended.
-	newest := c.Validators[cert.PublicKey].Newest()
+	newest := c.Validators.Get(cert.PublicKey).Newest()
 	c.endBefore(&newest.Certificate, logged{firstEpoch: newest.FirstEpoch})
 	// We keep no earlier sharing without a share, so a peer could bring one again and again.
-	return limited || c.Validators[cert.PublicKey].Find(digest) != nil
+	return limited || c.Validators.Get(cert.PublicKey).Find(digest) != nil
 }
 
 // add puts a certificate in its place. It drops each certificate but the newest that has no share of ours.

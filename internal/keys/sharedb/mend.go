@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -13,16 +12,14 @@ import (
 
 var errUnusable = errors.New("the change would leave a vault that no start can use, so it is not saved: please report this")
 
-func isEmpty(_ tbls.PublicKey, v ValidatorShares) bool { return len(v.Generations) == 0 }
-
 func isBlank(id cluster.OperatorID, record manifest.OperatorRecord) bool {
 	return id == 0 || record.Identity == manifest.Key{}
 }
 
 // checkUsable comes before each save of a change.
 func (c *Contents) checkUsable() error {
-	for key, v := range c.Validators {
-		if isEmpty(key, v) {
+	for _, v := range c.Validators.changed {
+		if v != nil && len(v.Generations) == 0 {
 			return errUnusable
 		}
 	}
@@ -36,6 +33,10 @@ func (c *Contents) checkUsable() error {
 
 // mend drops what v0.1.0 could save, and no start can use.
 func (c *Contents) mend() {
-	maps.DeleteFunc(c.Validators, isEmpty)
+	for key, v := range c.Validators.Scan {
+		if len(v.Generations) == 0 {
+			c.Validators.Delete(key)
+		}
+	}
 	maps.DeleteFunc(c.Peers, isBlank)
 }

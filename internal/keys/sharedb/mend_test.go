@@ -2,7 +2,6 @@ package sharedb
 
 import (
 	"errors"
-	"reflect"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -10,7 +9,7 @@ import (
 )
 
 var spoilers = map[string]func(*Contents){
-	"an empty validator": func(c *Contents) { c.Validators[tbls.PublicKey{9}] = ValidatorShares{} },
+	"an empty validator": func(c *Contents) { c.Validators.Set(tbls.PublicKey{9}, ValidatorShares{}) },
 	"a blank peer":       func(c *Contents) { c.Peers[0] = manifest.OperatorRecord{} },
 }
 
@@ -19,7 +18,7 @@ func TestASpoiltVaultOpensWithAllItsShares(t *testing.T) {
 		spoilt := sampleContents(t)
 		spoil(spoilt)
 		db, _, err := open(t, encoded(t, spoilt))
-		if err != nil || !reflect.DeepEqual(db.Contents(), sampleContents(t)) {
+		if err != nil || !Equal(db.Contents(), sampleContents(t)) {
 			t.Errorf("with %s, it is not as it was before: %v", name, err)
 		}
 	}
@@ -35,7 +34,7 @@ func TestNoChangeIsSavedThatAStartCannotUse(t *testing.T) {
 			spoil(c)
 			return true
 		})
-		if !errors.Is(err, errUnusable) || !reflect.DeepEqual(db.Contents(), sampleContents(t)) {
+		if !errors.Is(err, errUnusable) || !Equal(db.Contents(), sampleContents(t)) {
 			t.Errorf("%s was saved: %v", name, err)
 		}
 	}
@@ -44,7 +43,7 @@ func TestNoChangeIsSavedThatAStartCannotUse(t *testing.T) {
 func TestNeitherAnUnknownKeyNorABlankRecordIsAdded(t *testing.T) {
 	c := sampleContents(t)
 	c.Change(tbls.PublicKey{9}, func(v *ValidatorShares) { v.Indexed = true })
-	if c.AddPeers(manifest.OperatorRecord{}) || !reflect.DeepEqual(c, sampleContents(t)) {
+	if c.AddPeers(manifest.OperatorRecord{}) || !Equal(c, sampleContents(t)) {
 		t.Error("the contents have changed")
 	}
 }

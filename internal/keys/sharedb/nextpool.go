@@ -68,7 +68,7 @@ func (v *ValidatorShares) depart() {
 
 // AwaitsNextPool reports whether a key has left us, and we have a pending share of it from another pool.
 func (c *Contents) AwaitsNextPool(key tbls.PublicKey) bool {
-	if v, known := c.Validators[key]; known && !v.Held() && v.Newest().Imported() {
+	if v, known := c.Validators.Find(key); known && !v.Held() && v.Newest().Imported() {
 		for _, p := range c.Pending {
 			if p.PublicKey == key && v.checkMayGoTo(&p.Sharing) == nil {
 				return true
@@ -80,7 +80,7 @@ func (c *Contents) AwaitsNextPool(key tbls.PublicKey) bool {
 
 // StopsFor is NewsFor for the earlier pools in which a peer has served a key with us.
 func (c *Contents) StopsFor(peer manifest.Key, key tbls.PublicKey, generations uint32) (news []*manifest.Certificate) {
-	for _, d := range c.Validators[key].Departures {
+	for _, d := range c.Validators.Get(key).Departures {
 		if 0 < generations && generations <= d.Stop.Generation && slices.Contains(d.Former, peer) {
 			departed, _ := c.Of(d.Stop.Pool, key)
 			news = append(news, departed.newsFor(generations)...)

@@ -21,8 +21,8 @@ func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]Log) bool 
 			return false
 		}
 	}
-	for key, v := range other.Validators {
-		if ours := c.Validators[key]; v.Izar != nil && ours.Izar == nil && len(ours.Generations) > 0 && ours.Held() {
+	for key, v := range other.Validators.Scan {
+		if ours := c.Validators.Get(key); v.Izar != nil && ours.Izar == nil && len(ours.Generations) > 0 && ours.Held() {
 			return false
 		}
 		for i := range v.Generations {
@@ -47,14 +47,14 @@ func (c *Contents) Outdates(other *Contents, logs map[manifest.Digest]Log) bool 
 // keeps reports whether we have a certified share too, with a low watermark that is as high.
 // One that is superseded may have no limit to show for it.
 func (c *Contents) keeps(s *CertifiedShare) bool {
-	ours := c.Validators[s.PublicKey].Find(s.Digest())
+	ours := c.Validators.Get(s.PublicKey).Find(s.Digest())
 	return ours != nil && ours.Share != nil && ours.LowWatermark.Covers(s.LowWatermark) && (ours.Superseded || !s.Superseded)
 }
 
 // lacksSighting reports whether a copy has seen our current import live elsewhere, and we have forgotten that.
 // A pass may have overruled the sighting, unless the vote was surely another's.
 func (c *Contents) lacksSighting(s *CertifiedShare) bool {
-	v, known := c.Validators[s.PublicKey]
+	v, known := c.Validators.Find(s.PublicKey)
 	if !known || s.Doppelganger.State != DoppelgangerDetected || v.Current().Share == nil || v.Current().CheckName() != s.CheckName() {
 		return false
 	}
@@ -102,7 +102,7 @@ func (c *Contents) ErasedFrom(other *Contents) (newest []*CertifiedShare) {
 			erased[theirs.PublicKey], newest = true, append(newest, ours.Newest())
 		}
 	}
-	for _, v := range other.Validators {
+	for _, v := range other.Validators.Scan {
 		for i := range v.Generations {
 			if theirs := &v.Generations[i]; theirs.Share != nil && c.hasErased(theirs) {
 				note(&theirs.Sharing)

@@ -31,9 +31,9 @@ func TestOnlyALaterVaultOutdatesACopy(t *testing.T) {
 	limit := func(target duty.Epoch) part {
 		return func(c *Contents) { c.End(GenerationName{}, duty.Watermark{Target: target}, manifest.Digest{}) }
 	}
-	raised := func(c *Contents) { c.Validators[key].Newest().LowWatermark.Target = 9 }
+	raised := func(c *Contents) { c.Validators.Get(key).Newest().LowWatermark.Target = 9 }
 	history := func(c *Contents) { c.Histories[key] = duty.Watermark{Target: 9} }
-	superseded := func(c *Contents) { c.Validators[key].Newest().Superseded = true }
+	superseded := func(c *Contents) { c.Validators.Get(key).Newest().Superseded = true }
 	copiedAt := func(reach duty.Epoch) part { return func(c *Contents) { c.noteCopied(manifest.Digest{}, reach) } }
 	var none Log
 	empty := func(reach duty.Epoch) Log { return Log{Final: &poolstate.State{}, Reach: reach} }

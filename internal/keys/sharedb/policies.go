@@ -56,7 +56,7 @@ func NeedsPresent(log *poolstate.State, validatorID manifest.Digest) bool {
 
 // NeedsPresent is that for any of our validators. Follow must then come in each epoch.
 func (c *Contents) NeedsPresent(log *poolstate.State) bool {
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		if v.Newest().Pool == log.Pool && NeedsPresent(log, v.Newest().ValidatorID) {
 			return true
 		}

@@ -1,8 +1,6 @@
 package sharedb
 
 import (
-	"fmt"
-
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
 )
@@ -16,20 +14,21 @@ func Salvage(fs disk.FS, name string, password vault.Password) (sealed []byte, l
 	defer opened.Wipe()
 	c, err := replayWith(opened, func(c *Contents) { lost = c.dropErasedShares() })
 	if err != nil {
-		return nil, 0, fmt.Errorf("%s: %w: %w", name, vault.ErrVersion, err)
+		return nil, 0, explain(name, err)
 	}
 	sealed, err = file.Copy(c.whole())
 	return sealed, lost, err
 }
 
 func (c *Contents) dropErasedShares() (dropped int) {
-	for key, v := range c.Validators {
+	for key, v := range c.Validators.All {
 		count := len(v.Generations)
 		if v.Generations = withoutErasedShares(v.Generations); v.Newest().Share == erasedShare {
 			v.Newest().Share = nil
 			dropped++
 		}
-		c.Validators[key], dropped = v, dropped+count-len(v.Generations)
+		c.Validators.Set(key, v)
+		dropped += count - len(v.Generations)
 	}
 	for digest, p := range c.Pending {
 		if p.Share == erasedShare {

@@ -1,7 +1,6 @@
 package sharedb
 
 import (
-	"maps"
 	"reflect"
 	"testing"
 
@@ -31,8 +30,10 @@ func TestACopyThatEndsWithinALongerRewriteIsSalvaged(t *testing.T) {
 		size := len(must(fs.ReadFile(File)))
 		must(0, update(db, func(c *Contents) {
 			c.Validators = withValidators(t, 300).Validators
-			maps.Copy(c.Validators, before.Validators)
-			delete(c.Validators, gone)
+			for key, v := range before.Validators.All {
+				c.Validators.Set(key, v)
+			}
+			c.Validators.Delete(gone)
 		}))
 		expectOnlyItsShares(t, fs, db.Contents())
 		if !reflect.DeepEqual(must(Open(fs, password)).Contents(), db.Contents()) {
@@ -45,11 +46,11 @@ func TestACopyThatEndsWithinALongerRewriteIsSalvaged(t *testing.T) {
 		}
 		got := must(Read(disk.AlreadyRead(File, sealed), File, password))
 		// A rewrite leaves no trace of the validator that has gone, and an append leaves it with no share.
-		if wantLost := map[tbls.PublicKey]int{plain: 0, withIzar: 1}[gone]; len(got.Validators) != len(before.Validators)-1+wantLost || lost != wantLost {
-			t.Errorf("the copy has %d validators, and has lost %d shares", len(got.Validators), lost)
+		if wantLost := map[tbls.PublicKey]int{plain: 0, withIzar: 1}[gone]; got.Validators.Len() != before.Validators.Len()-1+wantLost || lost != wantLost {
+			t.Errorf("the copy has %d validators, and has lost %d shares", got.Validators.Len(), lost)
 		}
-		for key, v := range got.Validators {
-			if key == gone && v.Izar != nil || key != gone && !reflect.DeepEqual(v, before.Validators[key]) {
+		for key, v := range got.Validators.All {
+			if key == gone && v.Izar != nil || key != gone && !reflect.DeepEqual(v, before.Validators.Get(key)) {
 				t.Errorf("the copy has %+v", v)
 			}
 		}
@@ -60,7 +61,7 @@ func TestACopyThatWasSizedBeforeARewriteOfNoMoreIsWhole(t *testing.T) {
 	fs := noLeases{memdisk.New()}
 	db := must(Create(fs, password, vault.Light, withValidators(t, 20)))
 	size := len(must(fs.ReadFile(File)))
-	must(0, update(db, func(c *Contents) { delete(c.Validators, tbls.PublicKey{0, 0, 1}) }))
+	must(0, update(db, func(c *Contents) { c.Validators.Delete(tbls.PublicKey{0, 0, 1}) }))
 	file := must(fs.ReadFile(File))
 	if got, err := Read(disk.AlreadyRead(File, file[:min(size, len(file))]), File, password); err != nil || !reflect.DeepEqual(got, db.Contents()) {
 		t.Errorf("the copy lacks the save: %v", err)

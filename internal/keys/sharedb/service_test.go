@@ -30,7 +30,7 @@ func dealt() (*sharedb.Contents, *dealer.Keys, manifest.Sharing) {
 	}, rand.Reader))
 	records, next := ok(keys.Records(2)), keys.Successors[1]
 	c, sharing := keys.ShareDB(1, records), keys.Sharing(&next, records)
-	sharing.Former = c.Validators[next.PublicKey].Newest().Members
+	sharing.Former = c.Validators.Get(next.PublicKey).Newest().Members
 	c.Peers[5], c.Pending[sharing.Digest()] = records[5], sharedb.PendingShare{Sharing: sharing, Share: keys.Secrets[1].Shares[next.GenerationID()]}
 	return c, keys, sharing
 }
@@ -62,8 +62,8 @@ func TestEachEpochHasOneGenerationInService(t *testing.T) {
 		{func() {
 			c.Learn(backed(next), false)
 		}, []int{0, 0, -1, 1}},
-		{func() { c.Erase([]*sharedb.CertifiedShare{&c.Validators[next.PublicKey].Generations[0]}) }, []int{0, 0, -1, 1}},
-		{func() { c.Erase([]*sharedb.CertifiedShare{c.Validators[next.PublicKey].Newest()}) }, []int{-1, -1, -1, 1}},
+		{func() { c.Erase([]*sharedb.CertifiedShare{&c.Validators.Get(next.PublicKey).Generations[0]}) }, []int{0, 0, -1, 1}},
+		{func() { c.Erase([]*sharedb.CertifiedShare{c.Validators.Get(next.PublicKey).Newest()}) }, []int{-1, -1, -1, 1}},
 	} {
 		if step.do(); !slices.Equal(generations(), step.want) {
 			t.Fatalf("the generations by epoch are %v, want %v", generations(), step.want)
@@ -123,7 +123,7 @@ func TestContentsComeBackFromTheVault(t *testing.T) {
 	c.End(sharedb.NameBefore(&next), duty.Watermark{Source: 1, Target: 2, Slot: 3}, next.Digest())
 	disk, password := memdisk.New(), vault.PasswordOf("for tests only")
 	ok(sharedb.Create(disk, password, vault.Light, c))
-	if got := ok(sharedb.Open(disk.Durable(), password)).Contents(); !reflect.DeepEqual(got, c) {
+	if got := ok(sharedb.Open(disk.Durable(), password)).Contents(); !sharedb.Equal(got, c) {
 		t.Errorf("got %+v, want %+v", got, c)
 	}
 }

@@ -10,7 +10,7 @@ import (
 // SharedPools returns, by local id, the pools in which we hold a newest share together with each operator.
 func (c *Contents) SharedPools() map[cluster.OperatorID][]manifest.Digest {
 	ids, pools := c.LocalIDs(), map[cluster.OperatorID][]manifest.Digest{}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		newest := v.Newest()
 		for _, m := range newest.Members {
 			if id := ids[m.Identity]; newest.Share != nil && !slices.Contains(pools[id], newest.Pool) {
@@ -23,7 +23,7 @@ func (c *Contents) SharedPools() map[cluster.OperatorID][]manifest.Digest {
 
 // HasShareOf reports whether we hold a share of one of a pool's validators.
 func (c *Contents) HasShareOf(pool manifest.Digest) bool {
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		if newest := v.Newest(); newest.Pool == pool && newest.Share != nil {
 			return true
 		}
@@ -34,7 +34,7 @@ func (c *Contents) HasShareOf(pool manifest.Digest) bool {
 // HeldPools returns each pool for which HasShareOf holds.
 func (c *Contents) HeldPools() map[manifest.Digest]bool {
 	pools := map[manifest.Digest]bool{}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		if newest := v.Newest(); newest.Share != nil {
 			pools[newest.Pool] = true
 		}
@@ -45,7 +45,7 @@ func (c *Contents) HeldPools() map[manifest.Digest]bool {
 // PoolsOfAnyShare is HeldPools, with the pools of which we have only earlier or pending shares.
 func (c *Contents) PoolsOfAnyShare() map[manifest.Digest]bool {
 	pools := map[manifest.Digest]bool{}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		for i := range v.Generations {
 			if held := &v.Generations[i]; held.Share != nil {
 				pools[held.Pool] = true

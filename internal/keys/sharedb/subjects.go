@@ -54,9 +54,13 @@ func inOrder(subjects []subject) []subject {
 
 // subjects yields each subject of the contents, some more than once.
 func (c *Contents) subjects(yield func(subject) bool) {
+	for key := range c.Validators.Keys {
+		if !yield(keySubject(key)) {
+			return
+		}
+	}
 	_ = each(c.Peers, yield, peerSubject) &&
 		each(c.Pools, yield, poolSubject) &&
-		each(c.Validators, yield, keySubject) &&
 		each(c.Histories, yield, keySubject) &&
 		each(c.Pending, yield, func(digest manifest.Digest) subject { return keySubject(c.Pending[digest].PublicKey) }) &&
 		each(c.Limits, yield, func(name GenerationName) subject { return keySubject(name.PublicKey) })
@@ -124,7 +128,9 @@ func (b belongings) copy(to, from *Contents, subjects ...subject) {
 		case aPool:
 			copyEntries(to.Pools, from.Pools, manifest.Digest(s.name[:]))
 		case aKey:
-			copyEntries(to.Validators, from.Validators, s.name)
+			if v, known := from.Validators.Find(s.name); known {
+				to.Validators.Set(s.name, v)
+			}
 			copyEntries(to.Histories, from.Histories, s.name)
 			copyEntries(to.Pending, from.Pending, b.pending[s.name]...)
 			copyEntries(to.Limits, from.Limits, b.limits[s.name]...)
@@ -157,12 +163,12 @@ func (b belongings) dropErased(earlier, present *Contents) {
 			delete(earlier.Peers, id)
 		}
 	}
-	for key, v := range earlier.Validators {
+	for key, v := range earlier.Validators.All {
 		holdings := b.izarKeys(present, key)
 		v.Izar, v.Generations = withoutErased(v.Izar, holdings), withoutErasedShares(v.Generations)
 		// A leanXMSS key needs an entry, and a later change may have had no room for the certificate.
-		if earlier.Validators[key] = v; v.Generations[0].Share == erasedShare && len(holdings) == 0 {
-			delete(earlier.Validators, key)
+		if earlier.Validators.Set(key, v); v.Generations[0].Share == erasedShare && len(holdings) == 0 {
+			earlier.Validators.Delete(key)
 		}
 	}
 	for digest, p := range earlier.Pending {

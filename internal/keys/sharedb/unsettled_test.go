@@ -67,8 +67,8 @@ func TestNothingIsConfirmedWhileTheLastSaveCannotBeFinished(t *testing.T) {
 		return nil
 	})
 	erase := func(c *Contents) bool {
-		defer clear(c.Validators)
-		return len(c.Validators) > 0
+		defer c.Validators.Clear()
+		return c.Validators.Len() > 0
 	}
 	for process := range 2 {
 		if db.Update(erase) == nil {

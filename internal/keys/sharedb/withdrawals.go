@@ -11,11 +11,11 @@ import (
 // Keys returns the key of every validator of which we have a certificate or a pending share.
 func (c *Contents) Keys() []tbls.PublicKey {
 	var keys []tbls.PublicKey
-	for key := range c.Validators {
+	for key := range c.Validators.Keys {
 		keys = append(keys, key)
 	}
 	for key := range c.PendingByKey() {
-		if _, certified := c.Validators[key]; !certified {
+		if _, certified := c.Validators.Find(key); !certified {
 			keys = append(keys, key)
 		}
 	}
@@ -26,10 +26,10 @@ func (c *Contents) Keys() []tbls.PublicKey {
 // A key that they no longer show as withdrawn takes its seat again.
 func (c *Contents) NoteWithdrawals(withdrawn map[tbls.PublicKey]bool) (changed bool) {
 	for key, isWithdrawn := range withdrawn {
-		v, known := c.Validators[key]
+		v, known := c.Validators.Find(key)
 		if known && v.Withdrawn != isWithdrawn {
 			v.Withdrawn = isWithdrawn
-			c.Validators[key] = v
+			c.Validators.Set(key, v)
 			changed = true
 		}
 	}
@@ -47,9 +47,11 @@ func (c *Contents) EraseFreed(withdrawn map[tbls.PublicKey]bool, logOf func(mani
 		erased[s.PublicKey] = true
 		return true
 	}
-	maps.DeleteFunc(c.Validators, func(_ tbls.PublicKey, v ValidatorShares) bool {
-		return mayErase(&v.Newest().Sharing)
-	})
+	for key, v := range c.Validators.Scan {
+		if mayErase(&v.Newest().Sharing) {
+			c.Validators.Delete(key)
+		}
+	}
 	maps.DeleteFunc(c.Pending, func(_ manifest.Digest, p PendingShare) bool { return mayErase(&p.Sharing) })
 	if len(erased) > 0 {
 		c.ForgetUnusedPeers()

@@ -33,10 +33,10 @@ func (k *Keys) ShareDB(id cluster.OperatorID, records map[cluster.OperatorID]man
 				c.Peers[member] = records[member]
 			}
 		}
-		c.Validators[v.PublicKey] = sharedb.ValidatorShares{
+		c.Validators.Set(v.PublicKey, sharedb.ValidatorShares{
 			Generations: []sharedb.CertifiedShare{held}, Index: v.Index, Indexed: true,
 			Policies: PoliciesOf(v),
-		}
+		})
 	}
 	return c
 }

@@ -108,7 +108,7 @@ func (b *adversaryBriefing) readShares(gang map[cluster.OperatorID]adversary.Acc
 			shares[cluster.GenerationID{PublicKey: pending.PublicKey, Generation: pending.Generation}] = pending.Share
 		}
 		b.vaults[id] = keys
-		for key, v := range keys.Validators {
+		for key, v := range keys.Validators.All {
 			for _, held := range v.Generations {
 				shares[cluster.GenerationID{PublicKey: key, Generation: held.Generation}] = held.Share
 			}

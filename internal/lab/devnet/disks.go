@@ -93,7 +93,7 @@ func lookAtStore(dir string, id uint32) (record.Store, error) {
 	if err != nil {
 		return record.Store{}, err
 	}
-	for key, v := range keys.Validators {
+	for key, v := range keys.Validators.All {
 		if watermark, held := watermarks[key]; held && v.Indexed { // else its index reads as validator 0's
 			look.Watermarks = append(look.Watermarks, record.StoredWatermark{Validator: v.Index, Source: watermark.Source, Target: watermark.Target, Slot: watermark.Slot})
 		}

@@ -25,9 +25,9 @@ func TestAKeyWithNoIndexIsNotTakenForValidatorZero(t *testing.T) {
 	for secret, target := range map[*tbls.SecretKey]duty.Epoch{zero: 9, fresh: 3} {
 		share := sharedb.CertifiedShare{Share: secret}
 		share.PublicKey = secret.PublicKey()
-		contents.Validators[share.PublicKey] = sharedb.ValidatorShares{
+		contents.Validators.Set(share.PublicKey, sharedb.ValidatorShares{
 			Generations: []sharedb.CertifiedShare{share}, Indexed: secret == zero,
-		}
+		})
 		store.Raise(share.PublicKey, duty.Watermark{Target: target})
 	}
 	must(t, store.Commit(), store.Close(), writeVault(dir, contents))

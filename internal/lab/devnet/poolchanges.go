@@ -106,7 +106,7 @@ func laterCertificates(recordDir string, operators int) []*manifest.Certificate 
 		if err != nil {
 			return // a test has taken its vault, and the audit finds any signature that the record cannot explain
 		}
-		for _, v := range contents.Validators {
+		for _, v := range contents.Validators.All {
 			if newest := v.Newest(); newest.Generation > 0 && newest.Share != nil {
 				held[i] = append(held[i], &newest.Certificate)
 			}

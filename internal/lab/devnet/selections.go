@@ -78,7 +78,7 @@ func collectThresholds(dir string, operators Range) (map[tbls.PublicKey][]heldSh
 		if err != nil {
 			return err
 		}
-		for key, v := range keys.Validators {
+		for key, v := range keys.Validators.All {
 			for _, g := range v.Generations {
 				if g.Share == nil {
 					continue

@@ -156,7 +156,7 @@ func (w *world) checkMembersAgree() {
 	var up []*process
 	w.locked(func() { up = w.honestProcesses() })
 	for _, peer := range up {
-		for key, v := range peer.manager.ShareDB.Contents().Validators {
+		for key, v := range peer.manager.ShareDB.Contents().Validators.All {
 			c := &v.Newest().Certificate
 			for _, p := range up {
 				if hasEarlierImport(p, c) && p.logs.Final(c.Pool).Backs(c) == nil {
@@ -178,6 +178,6 @@ func (w *world) honestProcesses() (up []*process) {
 
 // hasEarlierImport reports whether one of a certificate's members has only an earlier generation of its key.
 func hasEarlierImport(p *process, c *manifest.Certificate) bool {
-	v, known := p.manager.ShareDB.Contents().Validators[c.PublicKey]
+	v, known := p.manager.ShareDB.Contents().Validators.Find(c.PublicKey)
 	return known && c.Members.Has(p.record.ID) && v.Newest().Generation < c.Generation
 }

@@ -88,7 +88,7 @@ func (o *operator) see(c *sharedb.Contents) {
 	for _, pending := range c.Pending {
 		h.shares[k.sharingOf(&pending.Sharing)] = true
 	}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.All {
 		for _, held := range v.Generations {
 			s := k.sharingOf(&held.Sharing)
 			h.certified[s] = true

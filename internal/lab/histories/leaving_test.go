@@ -227,8 +227,8 @@ func (w *world) mayBeErased(key tbls.PublicKey) bool {
 
 // checkErasures looks at the validators that have gone from a vault with no fault.
 func (w *world) checkErasures(o *operator, before *sharedb.Contents) {
-	for key := range before.Validators {
-		if _, kept := o.contents.Validators[key]; kept {
+	for key := range before.Validators.Keys {
+		if _, kept := o.contents.Validators.Find(key); kept {
 			continue
 		}
 		switch {

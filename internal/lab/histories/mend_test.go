@@ -198,7 +198,7 @@ func (w *world) checkSwitchesEnd() {
 
 func (w *world) anyVaultKnows(key tbls.PublicKey) bool {
 	return slices.ContainsFunc(w.living(), func(o *operator) bool {
-		_, known := o.contents.Validators[key]
+		_, known := o.contents.Validators.Find(key)
 		return known
 	})
 }
@@ -297,7 +297,7 @@ func (w *world) describe(key tbls.PublicKey) (text string) {
 			if v := o.holding.inService[s]; v != nil {
 				text += fmt.Sprint(", bounds ", v.GenerationBounds)
 			}
-			if v, known := o.contents.Validators[key]; known {
+			if v, known := o.contents.Validators.Find(key); known {
 				text += fmt.Sprint(", doppelganger check ", v.Current().Doppelganger)
 			}
 			text += "\n"

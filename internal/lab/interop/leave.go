@@ -234,7 +234,7 @@ func (l leaving) holdsAny(dir string, keys []tbls.PublicKey) (bool, error) {
 		return false, err
 	}
 	return slices.ContainsFunc(keys, func(key tbls.PublicKey) bool {
-		v, known := contents.Validators[key]
+		v, known := contents.Validators.Find(key)
 		return known && v.Held()
 	}), nil
 }

@@ -42,7 +42,7 @@ func TestADraftOfTheMigrationErasesSharesOnlyBesideTheKeystore(t *testing.T) {
 		keys := []tbls.PublicKey{r.leaveUnfinished(true).PublicKey}
 		isHeld := func() bool {
 			time.Sleep(8 * epoch)
-			return r.vaultOf("erin").Contents().Validators[keys[0]].Held()
+			return r.vaultOf("erin").Contents().Validators.Get(keys[0]).Held()
 		}
 		r.startAll(released.Operators)
 		file := r.signOffline(migration.Choices{NamesAllStops: true, Owned: keys})

@@ -277,7 +277,7 @@ func (b *oldBranch) moveImportedKey() {
 
 func (b *oldBranch) move(whole *tbls.SecretKey) {
 	f := b.fleet
-	held := f.vaultOf("alice").Contents().Validators[whole.PublicKey()]
+	held := f.vaultOf("alice").Contents().Validators.Get(whole.PublicKey())
 	cert := &manifest.Certificate{
 		Sharing: held.Newest().Sharing, OfOldLog: true, LowWatermark: manifest.WatermarkOf(f.Seen.Epoch+1, uint64(openChain.SlotsPerEpoch)),
 	}

@@ -23,7 +23,7 @@ import (
 func (h *history) generatedKey() (validator int, whole *tbls.SecretKey) {
 	vault := h.vaultOf("alice").Contents()
 	for i, v := range h.Seen.Validators {
-		if vault.Validators[v.PublicKey].Newest().ValidatorID != manifest.ImportID(v.PublicKey) {
+		if vault.Validators.Get(v.PublicKey).Newest().ValidatorID != manifest.ImportID(v.PublicKey) {
 			validator = i
 		}
 	}
@@ -31,7 +31,7 @@ func (h *history) generatedKey() (validator int, whole *tbls.SecretKey) {
 	var shares []*tbls.SecretKey
 	for _, name := range committees[0][:3] {
 		c := h.vaultOf(name).Contents()
-		held := c.Validators[h.Seen.Validators[validator].PublicKey].Newest()
+		held := c.Validators.Get(h.Seen.Validators[validator].PublicKey).Newest()
 		xs, shares = append(xs, held.Members.Place(c.Record.ID)+1), append(shares, held.Share)
 	}
 	return validator, testpool.Must(tbls.CombineSecrets(xs, shares))
@@ -121,7 +121,7 @@ func TestAnOpeningThatLacksAStopBringsBackNoKeyThatIsLiveElsewhere(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		runUpgrade(t, 0, func(h *history) {
 			imported, vault := 0, h.vaultOf("alice").Contents()
-			for !vault.Validators[h.Seen.Validators[imported].PublicKey].Newest().Imported() {
+			for !vault.Validators.Get(h.Seen.Validators[imported].PublicKey).Newest().Imported() {
 				imported++
 			}
 			h.must(h.lab.SetElsewhere(h.ctx, h.Seen.Validators[imported].PublicKey, true))

@@ -266,7 +266,7 @@ func (r *revival) refresh() {
 	shares, err := operator.OpenShareDB(r.Path("erin"), released.Password)
 	r.must(err)
 	for i, want := range []uint32{2, 2, 2, 2, 1} { // the last key came after Dave had left
-		if got := shares.Contents().Validators[r.Seen.Validators[i].PublicKey].Newest().Generation; got != want {
+		if got := shares.Contents().Validators.Get(r.Seen.Validators[i].PublicKey).Newest().Generation; got != want {
 			r.Errorf("validator %d is in generation %d, want %d", i, got, want)
 		}
 	}

@@ -28,7 +28,7 @@ func TestANewKeyThatTheMigrationCaughtUnfinishedIsGivenUp(t *testing.T) {
 		random := rand.NewChaCha8([32]byte{})
 		whole := testpool.Must(tbls.GenerateKey(random))
 		shares := testpool.Must(tbls.Split(whole, 4, 3, random))
-		sharing := r.vaultOf("alice").Contents().Validators[r.Seen.Validators[0].PublicKey].Newest().Sharing
+		sharing := r.vaultOf("alice").Contents().Validators.Get(r.Seen.Validators[0].PublicKey).Newest().Sharing
 		sharing.ValidatorID, sharing.PublicKey = manifest.Digest{9}, whole.PublicKey()
 		sharing.Generation, sharing.Former, sharing.Shares = 0, nil, nil
 		for _, share := range shares {

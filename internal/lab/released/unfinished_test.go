@@ -42,7 +42,7 @@ func TestTheMigrationFinishesAHalfHandedOverChange(t *testing.T) {
 				if time.Sleep(4 * epoch); !isStop {
 					r.expectEveryKeyToSign("after the migration")
 				}
-				if newest := r.vaultOf("erin").Contents().Validators[next.PublicKey].Newest(); newest.Digest() != next.Digest() {
+				if newest := r.vaultOf("erin").Contents().Validators.Get(next.PublicKey).Newest(); newest.Digest() != next.Digest() {
 					r.Errorf("the key is in generation %d, want %d", newest.Generation, next.Generation)
 				}
 			})
@@ -64,7 +64,7 @@ func TestAMigrationErasesNoSharesWithoutTheKeystore(t *testing.T) {
 		r.must(r.pool.Migrate(r.ctx, migration.Choices{NamesAllStops: true, Accepted: keys}, vault.Light, func(*migration.OldLog) {}))
 		time.Sleep(8 * epoch)
 		for _, name := range []string{"alice", "bob", "carol", "erin"} {
-			if !r.vaultOf(name).Contents().Validators[keys[0]].Held() {
+			if !r.vaultOf(name).Contents().Validators.Get(keys[0]).Held() {
 				r.Errorf("%s has erased its share", name)
 			}
 		}
@@ -91,7 +91,7 @@ func TestACertificateThatTurnsUpAfterTheDraftStillCounts(t *testing.T) {
 		outcome, err := r.pool.Refresh(ctx, []tbls.PublicKey{next.PublicKey})
 		r.must(err)
 		r.must(outcome.Err())
-		if newest := r.vaultOf("erin").Contents().Validators[next.PublicKey].Newest(); newest.Generation != next.Generation+1 {
+		if newest := r.vaultOf("erin").Contents().Validators.Get(next.PublicKey).Newest(); newest.Generation != next.Generation+1 {
 			r.Errorf("after a resharing, the key is in generation %d", newest.Generation)
 		}
 	})
@@ -153,7 +153,7 @@ func (r *revival) leaveUnfinished(isStop bool) manifest.Sharing {
 	}
 	decide := func(change poollog.Change) { state = r.decide(state, change) }
 
-	next := vaults["alice"].Contents().Validators[whole.PublicKey()].Newest().Sharing
+	next := vaults["alice"].Contents().Validators.Get(whole.PublicKey()).Newest().Sharing
 	next.Generation, next.Former, next.Shares = next.Generation+1, next.Members, nil
 	shares := testpool.Must(tbls.Split(whole, len(next.Members), next.Members.Threshold(), rand.NewChaCha8([32]byte{})))
 	for _, share := range shares {

@@ -168,7 +168,7 @@ func (p *process) setLowestLimit(key tbls.PublicKey, done func(duty.Watermark)) 
 		done(stored.Watermark)
 		return
 	}
-	former := vault.Describe(vault.Validators[key], 0)
+	former := vault.Describe(vault.Validators.Get(key), 0)
 	at := func(source, target int) duty.Watermark {
 		epoch := duty.Epoch(max(target, 1))
 		return p.asked.Max(duty.Watermark{Source: duty.Epoch(source), Target: epoch, Slot: p.chain.FirstSlot(epoch)})

@@ -60,7 +60,7 @@ func expectIzarKeys(n *virtual.Network, count int, ids ...uint32) []izarkeys.Key
 		err = errors.Join(err, ceremony.CheckTable(&key.Certificate, key.TablePath(n.Pool.Dir)))
 		for _, o := range n.Operators(ids...) {
 			err = errors.Join(err, ceremony.CheckTable(&key.Certificate, izarkey.TablesIn(o.Dir).TablePath(key.Certificate.Key)))
-			if held := o.Shares().Validators[key.Validator()].Izar; held == nil || string(held.Possession) != string(key.Possession) {
+			if held := o.Shares().Validators.Get(key.Validator()).Izar; held == nil || string(held.Possession) != string(key.Possession) {
 				n.T.Errorf("operator %d lacks a key, or has another proof of possession", o.ID)
 			}
 		}
@@ -274,7 +274,7 @@ func TestACeremonyEndsWithThreeIfOneMemberHasTheCertificate(t *testing.T) {
 		n.RunTo(1)
 		key := n.Pool.Keys()[0]
 		expectCeremonyToFail(n, makeIzarKeys(16, 300*time.Millisecond, key), "The members go on")
-		if len(withheld) != 2 || n.Operator(1).Shares().Validators[key].Izar == nil || n.Operator(2).Shares().Validators[key].Izar != nil {
+		if len(withheld) != 2 || n.Operator(1).Shares().Validators.Get(key).Izar == nil || n.Operator(2).Shares().Validators.Get(key).Izar != nil {
 			n.T.Fatal("the certificate has not reached just one honest member")
 		}
 		n.Operator(4).Kill()
@@ -300,13 +300,13 @@ func TestNoCeremonyIsAbandonedOnceAnHonestMemberHasItsKey(t *testing.T) {
 			n.T.Fatal(err)
 		}
 		liar.Start()
-		if n.RunFor(300 * time.Millisecond); n.Operator(2).Shares().Validators[key].Izar != nil {
+		if n.RunFor(300 * time.Millisecond); n.Operator(2).Shares().Validators.Get(key).Izar != nil {
 			n.T.Fatal("a second member has the key too soon for this test")
 		}
 		expectCeremonyToFail(n, abandonCeremonies(key), "cannot be abandoned")
 		n.RunFor(10 * time.Second)
 		for _, o := range n.Operators(1, 2, 3) {
-			if held := o.Shares().Validators[key].Izar; held == nil || len(held.Possession) == 0 {
+			if held := o.Shares().Validators.Get(key).Izar; held == nil || len(held.Possession) == 0 {
 				n.T.Errorf("operator %d has not finished", o.ID)
 			}
 		}

@@ -42,7 +42,7 @@ func TestTwoCopiesThatImportAtOnceGiveEachKeyOneCommittee(t *testing.T) {
 		for _, key := range keys {
 			holders := map[string]int{} // by committee
 			for _, o := range n.Operators() {
-				shares, known := o.Shares().Validators[key.Secret.PublicKey()]
+				shares, known := o.Shares().Validators.Find(key.Secret.PublicKey())
 				if known && shares.Held() {
 					holders[fmt.Sprint(shares.Newest().Members.IDs())]++
 				}
@@ -94,7 +94,7 @@ func TestACommandDoesNotTakeAnotherCopysNewSharesForLost(t *testing.T) {
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(2)
 		others := slices.DeleteFunc(n.Pool.Keys(), func(key tbls.PublicKey) bool {
-			_, seated := n.Operator(4).Shares().Validators[key]
+			_, seated := n.Operator(4).Shares().Validators.Find(key)
 			return seated
 		})
 		replace := func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {

@@ -53,7 +53,7 @@ func TestSevenOperators(t *testing.T) {
 		erasures := 0
 		for _, o := range n.Operators(1, 2, 3, 4, 5, 6) {
 			vault := o.Shares()
-			for key, shares := range vault.Validators {
+			for key, shares := range vault.Validators.All {
 				if shares.Newest().Generation != 1 || shares.Newest().Share == nil {
 					n.T.Errorf("operator %d should hold the new share of %v", o.ID, key)
 				}
@@ -61,7 +61,7 @@ func TestSevenOperators(t *testing.T) {
 				if erased {
 					erasures++
 				}
-				if provable := liars[key].Newest().Share != nil; erased != provable {
+				if provable := liars.Get(key).Newest().Share != nil; erased != provable {
 					n.T.Errorf("operator %d has erased its old share of %v: %v, want %v", o.ID, key, erased, provable)
 				}
 				if _, limited := vault.Limit(sharedb.NameBefore(&shares.Newest().Sharing)); !limited {

@@ -139,7 +139,7 @@ func TestTheVerdictsOfAFirstCheckDoNotEndASecond(t *testing.T) {
 				key := secret.PublicKey()
 				n.RunTo(8.7) // the validator is active
 				n.Pool.Do(importWith(secret, duty.Watermark{}))
-				first := n.Operator(1).Shares().Validators[key].Current().Doppelganger.Epoch + sharedb.DoppelgangerEpochs
+				first := n.Operator(1).Shares().Validators.Get(key).Current().Doppelganger.Epoch + sharedb.DoppelgangerEpochs
 				for n.Epoch() < first-1 {
 					n.RunTo(n.Now() + 1)
 				}
@@ -158,7 +158,7 @@ func TestTheVerdictsOfAFirstCheckDoNotEndASecond(t *testing.T) {
 					n.T.Fatal("the committee signs after the first check")
 				}
 				for _, o := range n.Operators() {
-					n.T.Logf("operator %d after the first check: %+v", o.ID, o.Shares().Validators[key].Current().Doppelganger)
+					n.T.Logf("operator %d after the first check: %+v", o.ID, o.Shares().Validators.Get(key).Current().Doppelganger)
 				}
 				outcome, err := n.Pool.Try(importWith(secret, duty.Watermark{}))
 				n.T.Logf("the second import: %v %v", err, outcome)
@@ -253,7 +253,7 @@ func TestOneLiarDoesNotEndTheDoppelgangerCheckOfASecondImport(t *testing.T) {
 
 				n.RunTo(96)
 				for _, o := range n.Operators(1, 2, 3) {
-					if o.Shares().Validators[key].Current().Doppelganger.State == sharedb.DoppelgangerPassed {
+					if o.Shares().Validators.Get(key).Current().Doppelganger.State == sharedb.DoppelgangerPassed {
 						n.T.Errorf("operator %d has cleared a key that is live elsewhere", o.ID)
 					}
 				}
@@ -299,7 +299,7 @@ func TestAnImportThatComesAfterItsStopStillNeedsItsCheck(t *testing.T) {
 				n.Pool.DieAtSwitch(importWith(secret, duty.Watermark{}))
 				restore := takeImages(n, 1, 2, 3) // they have their shares, and no certificate
 				n.Pool.Do(resume)
-				imported := n.Operator(4).Shares().Validators[key].Newest().Certificate
+				imported := n.Operator(4).Shares().Validators.Get(key).Newest().Certificate
 				n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 					_, outcome, err := p.Stop(ctx, []*tbls.SecretKey{secret})
 					return outcome, err

@@ -210,7 +210,7 @@ func (h *poolHistory) noteHolders() {
 	for _, o := range h.Operators() {
 		vaulted := o.Shares().Validators
 		for _, k := range h.keys {
-			for _, g := range vaulted[k.public].Generations {
+			for _, g := range vaulted.Get(k.public).Generations {
 				from := max(k.holders[g.Generation].from, g.LowWatermark.Target, g.Doppelganger.OwnFrom)
 				k.holders[g.Generation] = historyHolders{from, g.Members.IDs()}
 			}

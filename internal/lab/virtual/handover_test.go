@@ -49,7 +49,7 @@ func expectLimits(n *virtual.Network, want int, ids ...uint32) {
 func expectWatermark(n *virtual.Network, o *virtual.Operator, generation uint32, from duty.Epoch) {
 	n.T.Helper()
 	for _, key := range n.Pool.Keys() {
-		v, known := o.Shares().Validators[key]
+		v, known := o.Shares().Validators.Find(key)
 		if !known {
 			n.T.Fatalf("operator %d lacks a validator", o.ID)
 		}

@@ -212,7 +212,7 @@ func TestAnImportedKeyTakesItsLowestSourceFromItsBlock(t *testing.T) {
 				n.Pool.Do(importWith(secret, history))
 
 				shares := n.Operator(1).Shares()
-				v := shares.Validators[secret.PublicKey()]
+				v := shares.Validators.Get(secret.PublicKey())
 				unseen := v.Current().Doppelganger.Epoch - 1 // the last epoch in which the check cannot see a vote
 				if low := shares.Describe(v, 0).LowWatermark; low.Source < unseen-1 {
 					n.T.Errorf("the former client may vote in epoch %d, and the low watermark is %+v", unseen, low)

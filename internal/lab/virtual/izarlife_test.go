@@ -72,7 +72,7 @@ func loseIzarKeys(n *virtual.Network, ids ...uint32) {
 	killAll(n, ids...)
 	for _, o := range n.Operators(ids...) {
 		must(0, must(operator.OpenShareDB(o.Dir, passwordOf(o))).Update(func(c *sharedb.Contents) bool {
-			for key := range c.Validators {
+			for key := range c.Validators.Keys {
 				c.Change(key, func(v *sharedb.ValidatorShares) { v.Izar = nil })
 			}
 			return true

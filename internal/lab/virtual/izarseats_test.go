@@ -123,7 +123,7 @@ func TestIzarKeysAreRepairedAfterALostVaultOrTable(t *testing.T) {
 		lost, damaged := n.Operator(1), n.Operator(2)
 		lost.Kill()
 		err := must(operator.OpenShareDB(lost.Dir, passwordOf(lost))).Update(func(c *sharedb.Contents) bool {
-			for key := range c.Validators {
+			for key := range c.Validators.Keys {
 				c.Change(key, func(v *sharedb.ValidatorShares) { v.Izar = nil })
 			}
 			return true

@@ -39,7 +39,7 @@ func importNew(n *virtual.Network, count int) (secrets []*tbls.SecretKey, keys [
 }
 
 func holds(o *virtual.Operator, key tbls.PublicKey) bool {
-	shares, known := o.Shares().Validators[key]
+	shares, known := o.Shares().Validators.Find(key)
 	return known && shares.Held()
 }
 
@@ -152,7 +152,7 @@ func TestEveryWayOffTheChainFreesItsSeatsAndNoLyingNodeDoes(t *testing.T) {
 		expectFreed(1, 6)
 		n.RunTo(112)
 		for _, o := range n.Operators() {
-			if left := len(o.Shares().Validators); left != 6 || !holds(o, staying) {
+			if left := o.Shares().Validators.Len(); left != 6 || !holds(o, staying) {
 				n.T.Errorf("operator %d is left with %d validators", o.ID, left)
 			}
 		}

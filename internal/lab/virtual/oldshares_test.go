@@ -135,7 +135,7 @@ func TestOldSharesStopOnceAPeerTellsOfALaterGeneration(t *testing.T) {
 
 				n.RunTo(n.Now() + 1.9)
 				for _, o := range n.Operators(1, 2, 4) {
-					if newest := o.Shares().Validators[n.Pool.Keys()[0]].Newest(); newest.Generation == 0 {
+					if newest := o.Shares().Validators.Get(n.Pool.Keys()[0]).Newest(); newest.Generation == 0 {
 						n.T.Errorf("operator %d knows generation %d", o.ID, newest.Generation)
 					}
 				}
@@ -179,7 +179,7 @@ func TestOldSharesStopOnceAPeerTellsOfAnyLaterGeneration(t *testing.T) {
 
 				n.RunTo(51.9)
 				for _, o := range n.Operators(1, 2, 4) {
-					if o.Shares().Validators[n.Pool.Keys()[0]].Newest().Generation == 0 {
+					if o.Shares().Validators.Get(n.Pool.Keys()[0]).Newest().Generation == 0 {
 						n.T.Errorf("operator %d has not been told", o.ID)
 					}
 				}

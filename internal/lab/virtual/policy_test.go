@@ -114,7 +114,7 @@ func TestAnEarlierLogDoesNotBringAnEarlierFeeRecipientBack(t *testing.T) {
 		var newcomers []cluster.OperatorID
 		earlierLogs := map[string][]byte{}
 		for _, o := range n.Operators() {
-			if len(o.Shares().Validators) == 0 {
+			if o.Shares().Validators.Len() == 0 {
 				newcomers = append(newcomers, cluster.OperatorID(o.ID))
 				path := must(filepath.Glob(filepath.Join(o.Dir, operator.PoolsDir, "*.records")))[0]
 				earlierLogs[path] = must(os.ReadFile(path))
@@ -128,7 +128,7 @@ func TestAnEarlierLogDoesNotBringAnEarlierFeeRecipientBack(t *testing.T) {
 			return p.Move(ctx, n.Pool.Keys(), newcomers)
 		})
 		feeRecipientOf := func(o *virtual.Operator) duty.Address {
-			policies := o.Shares().Validators[key].Policies
+			policies := o.Shares().Validators.Get(key).Policies
 			return policies[len(policies)-1].Policy.FeeRecipient
 		}
 

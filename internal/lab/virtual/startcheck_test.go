@@ -212,7 +212,7 @@ func TestAFormerMemberGetsTheCertificateFromTheMembersThatTheLogNames(t *testing
 		killAll(n, 2, 3, 4)
 		startAll(n, 1)
 		n.RunTo(50)
-		for key, v := range n.Operator(1).Shares().Validators {
+		for key, v := range n.Operator(1).Shares().Validators.All {
 			if v.Newest().Generation != 1 {
 				n.T.Errorf("it has no certificate of the move of %v", key)
 			}
@@ -239,7 +239,7 @@ func TestACommitteeThatKeepsRunningGetsAPolicyThatItHasMissed(t *testing.T) {
 		setFaults(ledger.Fault{})
 		n.RunTo(float64(n.Chain.FirstSlot(from) - n.Slot(0) - 1))
 		for _, o := range n.Operators(firstFour...) {
-			for _, v := range o.Shares().Validators {
+			for _, v := range o.Shares().Validators.All {
 				if !slices.ContainsFunc(v.Policies, func(c duty.PolicyChange) bool { return c.Policy.FeeRecipient == after }) {
 					n.T.Fatalf("operator %d lacks the policy as it begins", o.ID)
 				}

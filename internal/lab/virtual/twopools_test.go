@@ -154,7 +154,7 @@ func TestTwoPoolsThatCannotSeeEachOtherDoNotBothClearAKey(t *testing.T) {
 		n.RunTo(92)
 		cleared := map[bool]int{}
 		for _, o := range n.Operators() {
-			if v, has := o.Shares().Validators[secret.PublicKey()]; has && v.Current().Doppelganger.State == sharedb.DoppelgangerPassed {
+			if v, has := o.Shares().Validators.Find(secret.PublicKey()); has && v.Current().Doppelganger.State == sharedb.DoppelgangerPassed {
 				cleared[o.ID <= 4]++
 			}
 		}
@@ -415,7 +415,7 @@ func TestASecondPoolCannotSwellTheVaultForGood(t *testing.T) {
 				p.ok(os.Remove(secondPoolsFile(o)))
 				n.RunFor(time.Minute)
 				if size := testpool.Must(os.Stat(filepath.Join(o.Dir, sharedb.File))).Size(); size > 8<<20 {
-					n.T.Errorf("the vault has %d MiB for %d validators", size>>20, len(o.Shares().Validators))
+					n.T.Errorf("the vault has %d MiB for %d validators", size>>20, o.Shares().Validators.Len())
 				}
 			})
 		})

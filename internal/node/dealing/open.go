@@ -80,7 +80,7 @@ func (s *Sessions) checkExpiry(expiry duty.Epoch) error {
 func (d *Dealer) shareToDeal(
 	c *sharedb.Contents, head *poolstate.State, judge *handover.Judge, o *keyapi.Opening,
 ) (*tbls.SecretKey, error) {
-	held := c.Validators[o.Previous.PublicKey].Find(o.Previous.Digest())
+	held := c.Validators.Get(o.Previous.PublicKey).Find(o.Previous.Digest())
 	if held == nil || held.Share == nil {
 		return nil, sharedb.ErrUnknown
 	}

@@ -108,7 +108,7 @@ type oldShares struct {
 
 func oldSharesOf(c *sharedb.Contents, pool manifest.Digest) *oldShares {
 	old := &oldShares{capacity: c.Record.Capacity, held: map[manifest.Digest]int{}}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		for i := range v.Generations {
 			if held := &v.Generations[i]; held.Pool == pool && held.Share != nil {
 				old.count(held.ValidatorID)

@@ -120,7 +120,7 @@ func (c *Checker) Poll(ctx context.Context, startedIn, now duty.Epoch) error {
 	c.epoch, c.startedIn = now, startedIn
 	observations := map[tbls.PublicKey]observation{}
 	var inactive []tbls.PublicKey
-	for key, v := range c.ShareDB.Contents().Validators {
+	for key, v := range c.ShareDB.Contents().Validators.Scan {
 		if !v.IsChecking() {
 			continue
 		}
@@ -227,7 +227,7 @@ func (c *Checker) count(key tbls.PublicKey, epoch duty.Epoch, isLive bool) (_ sh
 	default:
 		seen = seen.quietIn(epoch)
 	}
-	if v, known := c.ShareDB.Contents().Validators[key]; known && seen.isLongQuiet() {
+	if v, known := c.ShareDB.Contents().Validators.Find(key); known && seen.isLongQuiet() {
 		err := cmp.Or(c.MayPass.check(v.Current()), seen.checkAgainst(c.Peers.of(v.Current())), seen.checkOpening(), seen.checkLater())
 		reached = err == nil
 		if err != nil && !seen.warned {
@@ -284,7 +284,7 @@ func (c *Checker) save(verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) er
 	err := c.ShareDB.Update(func(contents *sharedb.Contents) bool {
 		for key, verdict := range verdicts {
 			// Meanwhile the key may have been erased, passed by its peers' word, or imported again.
-			if v, known := contents.Validators[key]; !known || subjectOf(v) != c.observations[key].subject {
+			if v, known := contents.Validators.Find(key); !known || subjectOf(v) != c.observations[key].subject {
 				delete(verdicts, key)
 				continue
 			}

@@ -19,13 +19,13 @@ type Verdict struct {
 
 // isAwaited reports whether the verdict is on our current import, and that has not passed here.
 func (w Verdict) isAwaited(c *sharedb.Contents) bool {
-	v, known := c.Validators[w.Key]
+	v, known := c.Validators.Find(w.Key)
 	return known && !v.Current().Doppelganger.Passed() && w.isOn(v.Current())
 }
 
 // canSecond reports whether the verdict is on our current import, and only an earlier release has passed that here.
 func (w Verdict) canSecond(c *sharedb.Contents) bool {
-	v, known := c.Validators[w.Key]
+	v, known := c.Validators.Find(w.Key)
 	return known && v.Current().AwaitsSeconding() && w.isOn(v.Current())
 }
 
@@ -39,7 +39,7 @@ func (w Verdict) countsFrom(c *sharedb.Contents, from manifest.Key) bool {
 }
 
 func (w Verdict) hasMember(c *sharedb.Contents, operator manifest.Key) bool {
-	return c.Validators[w.Key].Current().Members.PlaceOf(operator) >= 0
+	return c.Validators.Get(w.Key).Current().Members.PlaceOf(operator) >= 0
 }
 
 func (w Verdict) isOfUse(c *sharedb.Contents) bool { return w.isAwaited(c) || w.canSecond(c) }
@@ -112,7 +112,7 @@ func (t *Verdicts) Save() error {
 	leastSources := map[Verdict]duty.Epoch{}
 	var seconded []Verdict
 	for w, members := range t.givenBy {
-		imported := before.Validators[w.Key].Current()
+		imported := before.Validators.Get(w.Key).Current()
 		if imported.AwaitsSeconding() {
 			if len(members) >= 2*imported.Members.F() {
 				seconded = append(seconded, w)
@@ -135,7 +135,7 @@ func (t *Verdicts) Save() error {
 			}
 		}
 		for w, least := range leastSources {
-			if w.isAwaited(c) && !c.Validators[w.Key].Current().Doppelganger.SawAnother() {
+			if w.isAwaited(c) && !c.Validators.Get(w.Key).Current().Doppelganger.SawAnother() {
 				c.Change(w.Key, func(v *sharedb.ValidatorShares) {
 					v.Current().SetCheck(sharedb.Passed)
 					v.Current().LeastSource = max(v.Current().LeastSource, least)

@@ -36,8 +36,8 @@ func (d *Driver) reseat([]struct{}) (done func()) {
 // It also has the beacon client follow every validator whose duties may become ours.
 func (d *Driver) takeSeats() (*cluster.Cluster, slashing.Shares) {
 	contents := d.folder.ShareDB.Contents()
-	followed := make([]beacon.FollowedValidator, 0, len(contents.Validators))
-	for key, v := range contents.Validators {
+	followed := make([]beacon.FollowedValidator, 0, contents.Validators.Len())
+	for key, v := range contents.Validators.Scan {
 		if v.Indexed && v.Held() {
 			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, IzarKey: v.Izar.Key(), Policies: v.Policies})
 		}

@@ -28,7 +28,7 @@ func (id shareID) short() shortID { return shortID{[8]byte(id.key[len(id.key)-8:
 // a pending share may be one with which we have signed.
 func sharesIn(contents *sharedb.Contents) map[shortID]bool {
 	shares := map[shortID]bool{}
-	for key, v := range contents.Validators {
+	for key, v := range contents.Validators.Scan {
 		for _, g := range v.Generations {
 			shares[shareID{key, g.Generation}.short()] = true
 		}
@@ -43,7 +43,7 @@ func sharesIn(contents *sharedb.Contents) map[shortID]bool {
 // A person may vouch for such a share, because the store has seen all that was done with it.
 func (d *Driver) noteNewShares() {
 	var added []shareID
-	for key, v := range d.folder.ShareDB.Contents().Validators {
+	for key, v := range d.folder.ShareDB.Contents().Validators.Scan {
 		for _, g := range v.Generations {
 			id := shareID{key, g.Generation}
 			if g.Share != nil && !d.knownShares[id.short()] {

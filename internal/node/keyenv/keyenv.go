@@ -134,7 +134,7 @@ func (e Env) DutiesFirst() time.Duration {
 // holds the moment so far ahead. An operator with no validators has nothing to wait for.
 func (e Env) untilAttested(ahead time.Duration) time.Duration {
 	chain, now := e.Host.Chain(), e.Host.Now()
-	if chain == nil || len(e.ShareDB.Contents().Validators) == 0 {
+	if chain == nil || e.ShareDB.Contents().Validators.Len() == 0 {
 		return 0
 	}
 	slot, begun := chain.SlotAt(now.Add(ahead))

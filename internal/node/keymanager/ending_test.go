@@ -154,7 +154,7 @@ func TestAShareThatComesAfterItsSuccessorsWereLoggedSignsNothing(t *testing.T) {
 		}
 		p.expectLimit(5, second, 0) // a limit would let it promise what it has not checked
 		c := p.op[5].stored()
-		if stage := c.StageOf(c.Validators[second.PublicKey]); stage != sharedb.HandingOver {
+		if stage := c.StageOf(c.Validators.Get(second.PublicKey)); stage != sharedb.HandingOver {
 			p.Errorf("its status says %q", stage)
 		}
 	})
@@ -238,7 +238,7 @@ func TestANewcomerKnowsTheMembersOfEveryEarlierGeneration(t *testing.T) {
 		newest := p.reshare(p.reshare(second, 1, 2, 3, 5), 1, 2, 3, 6)
 		c := p.op[6].stored()
 		first := p.op[4].record.Identity
-		if !slices.Contains(c.Validators[newest.PublicKey].Parties(), first) || c.LocalIDs()[first] == 0 {
+		if !slices.Contains(c.Validators.Get(newest.PublicKey).Parties(), first) || c.LocalIDs()[first] == 0 {
 			p.Error("operator 4 could get no proof from it")
 		}
 	})

@@ -448,7 +448,7 @@ func TestAGenerationWhoseLimitIsDroppedIsHandedOverToNobody(t *testing.T) {
 		old := p.create(1, 2, 3, 4)
 		next := p.begin(old, 1, 2, 3, 5)
 		p.op[4].update(func(c *sharedb.Contents) {
-			clear(c.Validators) // as when they are freed
+			c.Validators.Clear() // as when they are freed
 			c.End(sharedb.GenerationName{Pool: old.Pool, PublicKey: old.PublicKey, Generation: 12}, p.watermark(12), manifest.Digest{})
 		})
 		p.stop(3)

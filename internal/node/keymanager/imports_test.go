@@ -301,7 +301,7 @@ func TestALateVerdictLeavesNoEmptyValidatorInTheVault(t *testing.T) {
 					second.frameFrom(own, victim, verdictFrame(d, manifest.ImportName{Sharing: d.Digest(), LowWatermark: d.history}))
 				}
 				time.Sleep(10 * fsync)
-				if left := victim.stored().Validators; len(left) > 0 || victim.logged("not saved") > 0 {
+				if left := victim.stored().Validators; left.Len() > 0 || victim.logged("not saved") > 0 {
 					first.Errorf("the vault has %+v:\n%s", left, &victim.log)
 				}
 			})
@@ -324,7 +324,7 @@ func TestNoShareIsStoredOfAGenerationThatALeftOutMoveHasEnded(t *testing.T) {
 					} else {
 						c.End(sharedb.NameOf(&old.Sharing), p.watermark(5), manifest.Digest{})
 					}
-					c.Validators[first.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{old}}
+					c.Validators.Set(first.PublicKey, sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{old}})
 				})
 				_, err := p.tryDeal(p.session(first.ValidatorID, nil), whole)
 				p.refused("choose a committee without us", err)
@@ -340,7 +340,7 @@ func TestNoShareIsStoredOfAMoveThatRepeatsALeftOutOne(t *testing.T) {
 		leftOut := must(p.tryDeal(p.session(first.ValidatorID, first), nil))
 		p.op[5].update(func(c *sharedb.Contents) {
 			ended := sharedb.CertifiedShare{Certificate: manifest.Certificate{Sharing: leftOut.Sharing, OfOldLog: true}, Share: newSecret(), Superseded: true}
-			c.Validators[first.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{ended}}
+			c.Validators.Set(first.PublicKey, sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{ended}})
 		})
 		_, err := p.tryDeal(p.session(first.ValidatorID, first), nil)
 		p.refused("choose a committee without us", err)

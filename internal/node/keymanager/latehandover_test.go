@@ -14,7 +14,7 @@ func (p *pool) importedAgainLate() (*dealt, duty.Epoch) {
 	p.until(again.first + 2)
 	p.restart(3, 4)
 	for p.epoch() < again.first+8 {
-		if newest := p.op[1].contents().Validators[again.PublicKey].Newest(); newest.Generation == 1 {
+		if newest := p.op[1].contents().Validators.Get(again.PublicKey).Newest(); newest.Generation == 1 {
 			return again, newest.LowWatermark.Target
 		}
 		p.nextEpoch()
@@ -27,7 +27,7 @@ func TestACheckAfterALateHandoverForgivesNoVoteOfItsFirstEpoch(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		again, handover := p.importedAgainLate()
 		p.op[1].liveIn[handover+1] = true
-		if p.listenUntil(handover+8, 1); !p.op[1].contents().Validators[again.PublicKey].Newest().Doppelganger.SawAnother() {
+		if p.listenUntil(handover+8, 1); !p.op[1].contents().Validators.Get(again.PublicKey).Newest().Doppelganger.SawAnother() {
 			p.Errorf("member 1 has not refused the key, and signs: %v", p.op[1].signs(again))
 		}
 	})
@@ -36,7 +36,7 @@ func TestACheckAfterALateHandoverForgivesNoVoteOfItsFirstEpoch(t *testing.T) {
 func TestNoVoteAfterALateHandoverSurroundsOneFromBeforeTheCheck(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		again, handover := p.importedAgainLate()
-		if least := p.op[1].contents().Validators[again.PublicKey].Newest().LeastSource; least != handover-1 {
+		if least := p.op[1].contents().Validators.Get(again.PublicKey).Newest().LeastSource; least != handover-1 {
 			p.Errorf("the least source is %d, after a handover in epoch %d", least, handover)
 		}
 	})
@@ -49,7 +49,7 @@ func TestNoCheckPassesOverAVoteThatMayBeOurOwn(t *testing.T) {
 		p.op[1].archive, p.op[1].liveIn[17] = true, true
 		p.until(17)
 		p.listenUntil(24, 1)
-		if held := p.op[1].contents().Validators[d.PublicKey].Newest(); held.Doppelganger.Passed() {
+		if held := p.op[1].contents().Validators.Get(d.PublicKey).Newest(); held.Doppelganger.Passed() {
 			p.Errorf("the check is %+v", held.Doppelganger)
 		}
 	})

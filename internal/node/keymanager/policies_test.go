@@ -22,7 +22,7 @@ func (p *pool) payAnewFrom(first, last duty.Epoch) {
 func (p *pool) expectPayment(number id, d *dealt, from duty.Epoch) {
 	p.Helper()
 	c := p.op[number].stored()
-	v := c.Describe(c.Validators[d.PublicKey], d.Generation)
+	v := c.Describe(c.Validators.Get(d.PublicKey), d.Generation)
 	if got := v.PolicyAt(p.epoch()).Policy.FeeRecipient; got != recipientIn(from) {
 		p.Errorf("in epoch %d it pays %v, want the recipient of epoch %d", p.epoch(), got, from)
 	}

@@ -42,7 +42,7 @@ func TestUnerasedSharesOfOneKeyDoNotSwellTheVaultWithoutBound(t *testing.T) {
 			p.ok(refresh())
 		}
 		p.refused("`splitkey record --capacity`", refresh())
-		if held := len(p.op[4].stored().Validators[d.PublicKey].Generations); held != 25 {
+		if held := len(p.op[4].stored().Validators.Get(d.PublicKey).Generations); held != 25 {
 			p.Fatalf("the vault keeps %d shares of one validator, want 25", held)
 		}
 		p.op[4].setCapacity(2)
@@ -135,7 +135,7 @@ func TestASecondPoolCannotKeepANewValidatorOutOfService(t *testing.T) {
 
 				ours := first.create(1, 2, 3, 4)
 				began := time.Now()
-				for !victim.contents().Validators[ours.PublicKey].Indexed && time.Since(began) < time.Hour {
+				for !victim.contents().Validators.Get(ours.PublicKey).Indexed && time.Since(began) < time.Hour {
 					time.Sleep(time.Second)
 				}
 				if waited := time.Since(began); waited > 4*first.chain.SlotLength {
@@ -180,7 +180,7 @@ func TestAPoolThatHasMovedManyUnstakedKeysAwayHoldsUpNoOtherAndGetsSeatsOnceThey
 		for range 8 {
 			first.ok(second.passThrough(victim))
 		}
-		if kept := len(victim.stored().Validators); kept != 15 {
+		if kept := victim.stored().Validators.Len(); kept != 15 {
 			first.Errorf("it keeps %d validators, want all 15", kept)
 		}
 	})

@@ -74,7 +74,7 @@ func peersOf(c *sharedb.Contents) map[manifest.Digest]peerGroup {
 	ids := c.LocalIDs()
 	members := map[manifest.Digest][]cluster.OperatorID{}
 	resharings := map[manifest.Digest]uint64{}
-	for _, validator := range c.Validators {
+	for _, validator := range c.Validators.Scan {
 		newest := validator.Newest()
 		if newest.Generation > 0 {
 			resharings[newest.Pool] += uint64(newest.Generation)<<32 + uint64(newest.Rank)

@@ -272,7 +272,7 @@ func (m *member) holds(d *dealt) bool {
 
 // certified returns the member's certificate of a sharing, or nil.
 func (m *member) certified(d *dealt) *sharedb.CertifiedShare {
-	return m.stored().Validators[d.PublicKey].Find(d.Digest())
+	return m.stored().Validators.Get(d.PublicKey).Find(d.Digest())
 }
 
 // inService returns a generation as the member's engine would get it, or nil.

@@ -45,7 +45,7 @@ func TestNoChainSpecRenumbersTheSlotsOfAPoolsShares(t *testing.T) {
 			dir, contents := t.TempDir(), sharedb.NewContents(testpool.Identity(1), testpool.Must(record.Sign(testpool.Identity(1))))
 			if held := (sharedb.CertifiedShare{Share: testpool.Secret(9)}); !test.noShares {
 				held.Pool = definition.ID()
-				contents.Validators[held.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}}
+				contents.Validators.Set(held.PublicKey, sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}})
 			}
 			testpool.Must(sharedb.Create(testpool.Must(disk.OS(dir)), password, vault.Light, contents))
 			pools := filepath.Join(dir, PoolsDir)

@@ -35,14 +35,14 @@ func TestACopyThatEndsBeforeASaveIsRestored(t *testing.T) {
 			for _, key := range keys {
 				held := sharedb.CertifiedShare{Share: testpool.Must(tbls.GenerateKey(rand.Reader))}
 				held.PublicKey[0] = key
-				c.Validators[held.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}}
+				c.Validators.Set(held.PublicKey, sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}})
 			}
 		})
 	}
 	add(1, 2)
 	afterThird, afterFourth := add(3), add(4)
 	beforeErasure := testpool.Must(fs.ReadFile(sharedb.File))
-	save(func(c *sharedb.Contents) { delete(c.Validators, tbls.PublicKey{1}) })
+	save(func(c *sharedb.Contents) { c.Validators.Delete(tbls.PublicKey{1}) })
 	flipped := slices.Clone(beforeErasure)
 	flipped[afterThird+100] ^= 1
 

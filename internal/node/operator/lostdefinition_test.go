@@ -20,9 +20,9 @@ func TestARestartIsRefusedOnceTheDefinitionOfOurSharesPoolIsGone(t *testing.T) {
 	key := oldlog.New(definition).Create(testpool.ValidatorID(1), testpool.Secret(1), testpool.IDs(1, 4))
 	contents, pools := sharedb.NewContents(testpool.Identity(1), testpool.Record(1)), filepath.Join(dir, PoolsDir)
 	contents.AddPeers(testpool.Record(2), testpool.Record(3), testpool.Record(4))
-	contents.Validators[key.PublicKey] = sharedb.ValidatorShares{
+	contents.Validators.Set(key.PublicKey, sharedb.ValidatorShares{
 		Generations: []sharedb.CertifiedShare{{Certificate: *key, Share: testpool.Secret(9)}},
-	}
+	})
 	o := &operator{
 		dir: dir, logs: logkeeper.New(logkeeper.Config{Folder: pools, Self: contents.Record}),
 		shareDB: testpool.Must(sharedb.Create(testpool.Must(disk.OS(dir)), vault.PasswordOf("for tests only"), vault.Light, contents)),

@@ -64,7 +64,7 @@ func (o *operator) watchSources(ctx context.Context, pace time.Duration) {
 			o.log.Warn("we cannot tell whether Izar needs the leanXMSS keys that we lack", "error", err)
 		}
 		ours := map[duty.ValidatorIndex]bool{}
-		for _, v := range o.shareDB.Contents().Validators {
+		for _, v := range o.shareDB.Contents().Validators.Scan {
 			ours[v.Index] = true
 		}
 		for _, r := range all {
@@ -77,7 +77,7 @@ func (o *operator) watchSources(ctx context.Context, pace time.Duration) {
 
 func (o *operator) findMisregistered(ctx context.Context, chain *duty.Chain) []string {
 	held := map[duty.ValidatorIndex]*izarkey.Certificate{}
-	for _, v := range o.shareDB.Contents().Validators {
+	for _, v := range o.shareDB.Contents().Validators.Scan {
 		if v.Izar != nil && v.Indexed {
 			held[v.Index] = &v.Izar.Certificate
 		}

@@ -116,7 +116,7 @@ func (o *operator) followAddresses(ctx context.Context) {
 	var toldFirst []string
 	for {
 		var look <-chan time.Time
-		isNew := len(told) == 0 && len(o.shareDB.Contents().Validators) == 0
+		isNew := len(told) == 0 && o.shareDB.Contents().Validators.Len() == 0
 		if isNew || o.forwarders.Hidden() {
 			look = time.After(newPoolPause)
 		} else if len(told) == 0 {
@@ -190,7 +190,7 @@ func (o *operator) CheckReach(ctx context.Context) forwarder.Reach { return o.fo
 // pool lists, since a call would tell it this pool's id.
 func (o *operator) acquaintances(pool manifest.Digest) (records []manifest.OperatorRecord) {
 	contents, fellows := o.shareDB.Contents(), map[manifest.Key]bool{}
-	for _, v := range contents.Validators {
+	for _, v := range contents.Validators.Scan {
 		if newest := v.Newest(); newest.Pool == pool {
 			for _, member := range newest.Members {
 				fellows[member.Identity] = true

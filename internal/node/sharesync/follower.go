@@ -100,7 +100,7 @@ func (f *ChainFollower) Poll(ctx context.Context) (waiting bool, err error) {
 	wasUnindexed := f.unindexed
 	f.unindexed = map[tbls.PublicKey]bool{}
 	checking := false
-	for key, v := range f.ShareDB.Contents().Validators {
+	for key, v := range f.ShareDB.Contents().Validators.Scan {
 		checking = checking || v.IsChecking()
 		unindexed := v.Held() && !v.Indexed
 		// An index that has turned out wrong is sought again at once. A key is asked for twice in an epoch at most,
@@ -198,20 +198,20 @@ func (f *ChainFollower) lookUp(ctx context.Context, keys []tbls.PublicKey) error
 // It refuses an index that another of our validators has.
 func assignIndices(c *sharedb.Contents, found map[tbls.PublicKey]beacon.ValidatorState) (added int, clash error) {
 	taken := map[duty.ValidatorIndex]bool{}
-	for _, v := range c.Validators {
+	for _, v := range c.Validators.Scan {
 		if v.Indexed {
 			taken[v.Index] = true
 		}
 	}
 	for key, state := range found {
-		switch v, ours := c.Validators[key]; {
+		switch v, ours := c.Validators.Find(key); {
 		case !ours || v.Indexed && v.Index == state.Index:
 		case taken[state.Index]:
 			clash = fmt.Errorf("the beacon node gives index %d to two of our validators", state.Index)
 		default:
 			v.Index = state.Index
 			v.Indexed = true
-			c.Validators[key] = v
+			c.Validators.Set(key, v)
 			taken[v.Index] = true
 			added++
 		}

@@ -93,7 +93,9 @@ func held(t *testing.T, generation uint32, from duty.Epoch) sharedb.CertifiedSha
 func newRig(t *testing.T, validators map[tbls.PublicKey]sharedb.ValidatorShares) *rig {
 	r := &rig{T: t, disk: memdisk.New(), registry: map[tbls.PublicKey]beacon.ValidatorState{}, liveIn: map[duty.Epoch]bool{}}
 	contents := sharedb.NewContents(nil, manifest.OperatorRecord{})
-	contents.Validators = validators
+	for key, v := range validators {
+		contents.Validators.Set(key, v)
+	}
 	if _, err := sharedb.Create(r.disk, password, vault.Light, contents); err != nil {
 		t.Fatal(err)
 	}
@@ -128,7 +130,7 @@ func (r *rig) poll(first, last duty.Slot) (waiting bool) {
 }
 
 func (r *rig) validator() sharedb.ValidatorShares {
-	return r.follower.ShareDB.Contents().Validators[key]
+	return r.follower.ShareDB.Contents().Validators.Get(key)
 }
 
 func TestIndexIsSoughtOnceAnEpochAndKept(t *testing.T) {

@@ -44,12 +44,12 @@ func (s *summaries) update(c *sharedb.Contents) {
 		return
 	}
 	s.of, s.ours = weak.Make(c), map[cluster.OperatorID]summary{}
-	if len(c.Validators) <= mostUnsummarised {
+	if c.Validators.Len() <= mostUnsummarised {
 		return
 	}
 	local := c.LocalIDs()
 	var b []byte
-	for key, v := range c.Validators {
+	for key, v := range c.Validators.Scan {
 		newest, current := v.Newest(), v.Current()
 		if !wasDealtAgain(newest) {
 			continue

@@ -19,9 +19,9 @@ func greetedByLarge(t *testing.T, change func(*sharedb.CertifiedShare)) (*Syncer
 	host, c := new(sentFrames), y.ShareDB.Contents()
 	y.Host, c.Peers[2] = host, testpool.Record(2)
 	for i := range mostUnsummarised + 1 {
-		c.Validators[tbls.PublicKey{byte(i), byte(i >> 8)}] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}}
+		c.Validators.Set(tbls.PublicKey{byte(i), byte(i >> 8)}, sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{held}})
 	}
-	change(c.Validators[tbls.PublicKey{7}].Newest())
+	change(c.Validators.Get(tbls.PublicKey{7}).Newest())
 	y.handlePeerEvents([]peerEvent{{from: 2}})
 	y.greetLinked()
 	return y, host

@@ -54,7 +54,7 @@ func (b *inbox) drain() (events []peerEvent) {
 // Frame queues a frame that starts with Tag. It never blocks.
 func (y *Syncer) Frame(from cluster.OperatorID, frame []byte) {
 	const allowance, forEachValidator = 512 << 10, 256 // bytes
-	queued := y.inbox.put(peerEvent{from, frame}, allowance+forEachValidator*len(y.ShareDB.Contents().Validators))
+	queued := y.inbox.put(peerEvent{from, frame}, allowance+forEachValidator*y.ShareDB.Contents().Validators.Len())
 	if queued {
 		return
 	}

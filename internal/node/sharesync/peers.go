@@ -62,7 +62,7 @@ type generationCount struct {
 
 func generationCountOf(c *sharedb.Contents, key tbls.PublicKey) generationCount {
 	count := generationCount{Key: key}
-	if v, known := c.Validators[key]; known && !c.AwaitsNextPool(key) { // a count names no pool
+	if v, known := c.Validators.Find(key); known && !c.AwaitsNextPool(key) { // a count names no pool
 		count.Generations = v.Newest().Generation + 1
 		count.Rank = v.Newest().Rank
 		count.Import = v.Current().CheckName()
@@ -173,7 +173,7 @@ func (y *Syncer) compareGenerations(c *sharedb.Contents, from cluster.OperatorID
 	var newer []*manifest.Certificate
 	var awaited map[tbls.PublicKey][]manifest.Key
 	for _, theirs := range keyenv.AtMost(counts, generationCountsInFrame) {
-		v, known := c.Validators[theirs.Key]
+		v, known := c.Validators.Find(theirs.Key)
 		ours := generationCountOf(c, theirs.Key)
 		if theirs.Import != ours.Import || ours.Import == (manifest.ImportName{}) {
 			newer = append(newer, c.StopsFor(c.Peers[from].Identity, theirs.Key, theirs.Generations)...)
@@ -217,7 +217,7 @@ func partiesOfPendingShares(c *sharedb.Contents) map[tbls.PublicKey][]manifest.K
 // For the operators in greeted, it adds every validator that was ever reshared or imported.
 func (y *Syncer) validatorsToSync(c *sharedb.Contents, greeted map[manifest.Key]bool) map[tbls.PublicKey][]manifest.Key {
 	whom := partiesOfPendingShares(c)
-	for key, v := range c.Validators {
+	for key, v := range c.Validators.Scan {
 		held := v.Newest()
 		_, handedOver := c.Limit(sharedb.NameOf(&held.Sharing))
 		checking := !held.IsStop() && (!held.Doppelganger.Passed() || held.AwaitsSeconding())
@@ -234,7 +234,7 @@ func (y *Syncer) validatorsToSync(c *sharedb.Contents, greeted map[manifest.Key]
 	y.rumours.addTellers(c, whom)
 	// A peer's certificate may have come before the record that backs it is final here, and then we have not kept it.
 	for _, key := range y.behind {
-		if v, known := c.Validators[key]; known {
+		if v, known := c.Validators.Find(key); known {
 			whom[key] = append(whom[key], v.Parties()...)
 		}
 	}
@@ -272,7 +272,7 @@ func (y *Syncer) sendGenerationCounts(
 func (y *Syncer) announce(keys []tbls.PublicKey) {
 	c, whom := y.ShareDB.Contents(), map[tbls.PublicKey][]manifest.Key{}
 	for _, key := range keys {
-		if v, known := c.Validators[key]; known {
+		if v, known := c.Validators.Find(key); known {
 			whom[key] = v.Parties()
 		}
 	}

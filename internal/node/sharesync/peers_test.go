@@ -52,7 +52,7 @@ func FuzzMessage(f *testing.F) {
 // syncerOf returns a Syncer that knows one validator, and what it logs.
 func syncerOf(t *testing.T, known manifest.Certificate) (*Syncer, *bytes.Buffer) {
 	contents := sharedb.NewContents(nil, manifest.OperatorRecord{})
-	contents.Validators[known.PublicKey] = sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{{Certificate: known}}}
+	contents.Validators.Set(known.PublicKey, sharedb.ValidatorShares{Generations: []sharedb.CertifiedShare{{Certificate: known}}})
 	db, err := sharedb.Create(memdisk.New(), vault.PasswordOf("for tests only"), vault.Light, contents)
 	if err != nil {
 		t.Fatal(err)

@@ -387,7 +387,7 @@ func (y *Syncer) awaitAnswers(
 func (y *Syncer) exchangeProofs(c *sharedb.Contents, from cluster.OperatorID, msg *message) {
 	identity := c.Peers[from].Identity
 	for _, proof := range keyenv.AtMost(msg.Proofs, proofsInFrame) {
-		s := c.Validators[proof.Request.PublicKey].Find(proof.Request.Digest)
+		s := c.Validators.Get(proof.Request.PublicKey).Find(proof.Request.Digest)
 		if s != nil && s.Members.PlaceOf(identity) >= 0 {
 			y.proofs.note(proof, s.Members.PlaceOf(identity))
 		}
@@ -397,7 +397,7 @@ func (y *Syncer) exchangeProofs(c *sharedb.Contents, from cluster.OperatorID, ms
 		if y.CheckPresent(request.Epoch) != nil { // first, since a backlog is mostly of past epochs
 			continue
 		}
-		s := c.Validators[request.PublicKey].Find(request.Digest)
+		s := c.Validators.Get(request.PublicKey).Find(request.Digest)
 		if s != nil && s.Share != nil {
 			request.Unknown = "" // the peer must not choose the size of our frame
 			reply.Proofs = append(reply.Proofs, shareProof{request, y.ourProof(s, request.Epoch)})

@@ -34,7 +34,7 @@ func (r rumours) note(v sharedb.ValidatorShares, teller manifest.Key, generation
 // addTellers adds whom to ask about each open rumour, and forgets the others.
 func (r rumours) addTellers(c *sharedb.Contents, whom map[tbls.PublicKey][]manifest.Key) {
 	for key, heard := range r {
-		if v, known := c.Validators[key]; known && v.Newest().Generation == heard.ours {
+		if v, known := c.Validators.Find(key); known && v.Newest().Generation == heard.ours {
 			whom[key] = append(whom[key], heard.tellers...)
 		} else {
 			delete(r, key)

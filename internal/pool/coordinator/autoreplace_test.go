@@ -94,7 +94,7 @@ func (w *world) isWith(members ...id) {
 	if v.Open != nil || !slices.Equal(v.Newest().Members, members) {
 		w.Fatalf("it is with %v, and has the open move %+v; want %v", v.Newest().Members, v.Open, members)
 	}
-	c := &w.nodes[members[0]].stored().Validators[v.PublicKey].Newest().Certificate
+	c := &w.nodes[members[0]].stored().Validators.Get(v.PublicKey).Newest().Certificate
 	if signers := w.signers(c); !slices.Equal(signers, members) {
 		w.Fatalf("of generation %d, only %v hold shares", c.Generation, signers)
 	}
@@ -361,7 +361,7 @@ func TestAThiefsHistoryStrandsNoMember(t *testing.T) {
 		said := must(w.importKeys(keys))
 		w.pass(1)
 		for _, m := range four[:3] {
-			held := w.nodes[m].stored().Validators[key]
+			held := w.nodes[m].stored().Validators.Get(key)
 			check := held.Newest().Doppelganger
 			if check.State != sharedb.DoppelgangerChecking || check.Epoch > w.epoch()+2 || held.History.Target > w.epoch() {
 				w.Errorf("in epoch %d operator %d has the check %+v and the history %+v. The import says: %v",
@@ -414,7 +414,7 @@ func TestAnImportIsDealtAgainIfOnlyAnEarlierDealingHasItsShares(t *testing.T) {
 		w.pass(2)
 		w.done(w.importKeys(keys))
 		for m, n := range w.nodes {
-			if n.stored().Validators[keys[0].Secret.PublicKey()].Newest().Share == nil {
+			if n.stored().Validators.Get(keys[0].Secret.PublicKey()).Newest().Share == nil {
 				w.Errorf("operator %d has no share to sign with", m)
 			}
 		}

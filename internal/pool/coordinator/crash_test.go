@@ -142,9 +142,9 @@ func TestNoCrashYieldsADepositForAKeyThatCannotSign(t *testing.T) {
 		}
 		w.pass(poolstate.MaxExpiry + poolstate.Lead) // a failed attempt's share stays while its switch could land
 		for _, n := range w.nodes {
-			if c := n.stored(); len(c.Pending) != 0 || len(c.Validators) != 1 {
+			if c := n.stored(); len(c.Pending) != 0 || c.Validators.Len() != 1 {
 				w.Errorf("operator %d is left with %d validators and %d pending",
-					n.record.ID, len(c.Validators), len(c.Pending))
+					n.record.ID, c.Validators.Len(), len(c.Pending))
 			}
 		}
 		return happened

@@ -152,7 +152,7 @@ func (w *world) imported() []coordinator.WholeKey {
 func (w *world) setChecks(to sharedb.DoppelgangerCheck, operators ...id) {
 	for _, m := range operators {
 		w.nodes[m].change(func(c *sharedb.Contents) {
-			for key := range c.Validators {
+			for key := range c.Validators.Keys {
 				c.Change(key, func(v *sharedb.ValidatorShares) {
 					v.Generations = slices.Clone(v.Generations)
 					v.Generations[len(v.Generations)-1].Doppelganger = to
@@ -316,7 +316,7 @@ func (w *world) without(ids ...id) { w.pool = w.pool.With(coordinator.Options{Wi
 // shares returns a key's shares on an operator's disk, pending ones too.
 func (n *node) shares(key tbls.PublicKey) (shares []*tbls.SecretKey) {
 	c := n.stored()
-	for _, held := range c.Validators[key].Generations {
+	for _, held := range c.Validators.Get(key).Generations {
 		if held.Share != nil {
 			shares = append(shares, held.Share)
 		}
@@ -352,7 +352,7 @@ func (w *world) loseShares(operators ...id) {
 	for _, m := range operators {
 		w.nodes[m].change(func(c *sharedb.Contents) {
 			clear(c.Pending)
-			clear(c.Validators)
+			c.Validators.Clear()
 		})
 	}
 }
@@ -373,7 +373,7 @@ func (w *world) oneCommittee(key tbls.PublicKey) {
 	w.Helper()
 	lists := map[uint32][]id{}
 	for _, n := range w.nodes {
-		for _, held := range n.stored().Validators[key].Generations {
+		for _, held := range n.stored().Validators.Get(key).Generations {
 			if other, seen := lists[held.Generation]; seen && !slices.Equal(other, held.Members.IDs()) {
 				w.Fatalf("generation %d is with %v, and with %v", held.Generation, other, held.Members.IDs())
 			}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -407,7 +406,7 @@ func (a *attack) restartAll() {
 			a.Fatalf("operator %d had %d records, and starts with %+v", m, logged.Records, state)
 		}
 		var sharings []*manifest.Sharing
-		for v := range maps.Values(had.Validators) {
+		for _, v := range had.Validators.All {
 			for _, held := range v.Generations {
 				if held.Share != nil {
 					sharings = append(sharings, &held.Sharing)

@@ -61,7 +61,7 @@ func TestASecondImport(t *testing.T) {
 		},
 		"after the loss of shares": func(w *world, keys []coordinator.WholeKey) {
 			for _, m := range []id{3, 4} {
-				w.nodes[m].change(func(c *sharedb.Contents) { clear(c.Validators) })
+				w.nodes[m].change(func(c *sharedb.Contents) { c.Validators.Clear() })
 			}
 			w.equal("needs", w.status().Validators[0].Needs, report.NeedsImport)
 			w.fails("pool import", must(w.pool.Refresh(w.Context(), nil)))

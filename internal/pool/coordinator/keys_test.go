@@ -129,7 +129,7 @@ func TestAPolicyIsOrderedOnceAndHoldsFromItsEpoch(t *testing.T) {
 				epoch     duty.Epoch
 				recipient byte
 			}{{0, from - 1, 2}, {0, from, 3}, {0, own, 3}, {1, own - 1, 3}, {1, own, 4}} {
-				v := stored.Describe(stored.Validators[made[want.validator].PublicKey], 0)
+				v := stored.Describe(stored.Validators.Get(made[want.validator].PublicKey), 0)
 				if got := v.PolicyAt(want.epoch).Policy.FeeRecipient; got != (duty.Address{want.recipient}) {
 					w.Errorf("operator %d has %v for %+v", n.record.ID, got, want)
 				}

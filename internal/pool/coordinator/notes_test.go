@@ -27,7 +27,7 @@ func TestADepositsRowWithNoSealKeepsAKeyFromBeingDiscarded(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		w.createWithNoSeal()
 		for _, m := range four {
-			w.nodes[m].change(func(c *sharedb.Contents) { clear(c.Validators) })
+			w.nodes[m].change(func(c *sharedb.Contents) { c.Validators.Clear() })
 		}
 		if w.status().Validators[0].Needs == report.NeedsDiscard {
 			w.Error("the status advises to give up a key that has its deposit")
@@ -102,7 +102,7 @@ func TestAChangeOfTheHotKeyLetsNoKeyWithADepositBeDiscarded(t *testing.T) {
 		must(w.pool.ReplaceHotKey(w.Context(), vault.Light))
 		w.restoreFolder(sealedByTheOldKey)
 		for _, m := range four {
-			w.nodes[m].change(func(c *sharedb.Contents) { clear(c.Validators) })
+			w.nodes[m].change(func(c *sharedb.Contents) { c.Validators.Clear() })
 			if count := must(w.pool.Discard(w.Context())); count > 0 {
 				w.Errorf("%d members have lost it, and it is given up", m)
 			}

@@ -152,7 +152,7 @@ func TestMembersThatRememberADroppedImportAreNoSecondCommittee(t *testing.T) {
 		w.onlyRun(four...)
 		w.pass(8)
 		for _, m := range four[2:] {
-			if _, has := w.nodes[m].stored().Validators[key]; has {
+			if _, has := w.nodes[m].stored().Validators.Find(key); has {
 				w.Errorf("operator %d has a certificate of the dropped import", m)
 			}
 		}

@@ -28,7 +28,7 @@ func (w *world) publishedButForHandovers() []byte {
 	file := w.clusterFile()
 	for _, c := range file.Validators {
 		isItsOwn := func(m manifest.Member) bool {
-			held := w.nodes[m.ID].stored().Validators[c.PublicKey].Find(c.Digest())
+			held := w.nodes[m.ID].stored().Validators.Get(c.PublicKey).Find(c.Digest())
 			return held != nil && slices.Equal(held.Handovers, c.Handovers)
 		}
 		if !slices.ContainsFunc(slices.Concat(c.Members, c.Former), isItsOwn) {
@@ -264,7 +264,7 @@ func TestOneMembersWordGivesUpNoKeyWhileTheOthersAreSilent(t *testing.T) {
 	inWorld(t, 8, func(w *world) {
 		w.create(four)
 		w.restoreFolder(nil)
-		w.nodes[4].change(func(c *sharedb.Contents) { clear(c.Validators) })
+		w.nodes[4].change(func(c *sharedb.Contents) { c.Validators.Clear() })
 		w.cutAt(keyapi.Survey.Name, []id{1, 2, 3}, func() {
 			if validators := w.status().Validators; validators[0].Needs == report.NeedsDiscard {
 				w.Error("the status advises to give up a live validator")
@@ -300,7 +300,7 @@ func TestAnImportBeginsItsCheckAgainWhileTooFewMembersSign(t *testing.T) {
 		w.nodes[4].kill()
 		w.without(4)
 		must(w.importKeys(keys))
-		check := w.nodes[1].stored().Validators[keys[0].Secret.PublicKey()].Newest().Doppelganger
+		check := w.nodes[1].stored().Validators.Get(keys[0].Secret.PublicKey()).Newest().Doppelganger
 		if check.State != sharedb.DoppelgangerChecking {
 			w.Errorf("the check is %+v", check)
 		}

@@ -305,7 +305,7 @@ func TestAResharingIsCommittedThoughItsCertificateCannotBeStored(t *testing.T) {
 		w.pass(1)
 		key := w.validators()[0].PublicKey
 		for _, m := range four {
-			if held := w.nodes[m].stored().Validators[key].Newest(); held.Generation != 1 {
+			if held := w.nodes[m].stored().Validators.Get(key).Newest(); held.Generation != 1 {
 				w.Errorf("operator %d has generation %d", m, held.Generation)
 			}
 		}

@@ -127,7 +127,7 @@ func TestAStolenHotKeyMovesNoShareAndExitsNoValidator(t *testing.T) {
 		w.refused("log does not have it", ask(conn, keyapi.Commit, next))
 		w.refused("guardian", ask(conn, keyapi.ShowExits, w.forgedMandate(w.exitOrder())))
 		w.refused("guardian", ask(conn, keyapi.Exit, keyapi.ExitOrder{PublicKey: c.PublicKey}))
-		if _, stops := w.nodes[1].limit(c); stops || len(w.nodes[1].stored().Validators[c.PublicKey].Generations) != 1 {
+		if _, stops := w.nodes[1].limit(c); stops || len(w.nodes[1].stored().Validators.Get(c.PublicKey).Generations) != 1 {
 			w.Error("operator 1 has stopped, or has taken the certificate")
 		}
 		w.done(w.refresh(), nil)
