@@ -84,7 +84,7 @@ type intake struct {
 
 // count notes a packet that a line has brought, and tells the forwarder if the sender has had enough.
 func (n *Node) count(l *line, in intake, sender Key, packet []byte) {
-	parts := max(len(n.roster.Relays()), 1)
+	parts := max(n.roster.countLines(), 1)
 	withinAll := n.roster.received.take(sender, packet)
 	if in.brought.take(sender, packet, parts, maxDebtors) || withinAll || in.held.owes(sender) {
 		return

@@ -8,9 +8,9 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
-// numbers returns those from first to last.
-func numbers(first, last int) (all []int) {
-	for i := first; i <= last; i++ {
+// upTo returns the numbers from 0 to last.
+func upTo(last int) (all []int) {
+	for i := range last + 1 {
 		all = append(all, i)
 	}
 	return all
@@ -24,7 +24,7 @@ func TestAPoolThatStartsAtOnceLeavesItsFirstRelaysAlone(t *testing.T) {
 		everybody := w.pool.Operators
 		var nodes []*Node
 		for i := range started {
-			nodes = append(nodes, w.start(i, false, numbers(0, operators-1)...))
+			nodes = append(nodes, w.start(i, false, upTo(operators-1)...))
 			nodes[i].SetPools([]Pool{{Operators: everybody[:started]}})
 			time.Sleep(5 * time.Millisecond)
 		}
@@ -45,7 +45,7 @@ func TestAPoolThatStartsAtOnceLeavesItsFirstRelaysAlone(t *testing.T) {
 func TestOperatorsBehindNATWithManyPeersMeetAfterTheirHold(t *testing.T) {
 	inWorld(t, 600, func(w *world) {
 		w.startForwarders(0, 1)
-		peers := numbers(0, 599)
+		peers := upTo(599)
 		if took := w.meet(w.start(2, true, peers...), w.start(3, true, peers...)); took > 2*testTimeout+100*time.Millisecond {
 			t.Errorf("they met after %v", took)
 		}
@@ -55,7 +55,7 @@ func TestOperatorsBehindNATWithManyPeersMeetAfterTheirHold(t *testing.T) {
 func TestCallersFromOurOwnHouseCountOnlyUntilTheFirstTest(t *testing.T) {
 	inWorld(t, 30, func(w *world) {
 		w.startForwarders(0, 1, 2, 3)
-		n := w.start(4, true, numbers(0, 29)...)
+		n := w.start(4, true, upTo(29)...)
 		for range 30 {
 			for _, housemate := range []Key{w.key(5), w.key(6)} {
 				n.Called(housemate[:])

@@ -152,7 +152,7 @@ func (n *Node) Check(ctx context.Context) Reach {
 	callersBefore := r.firstCallers()
 	n.setChecking(true)
 	defer n.setChecking(false)
-	n.await(ctx, r.changed, func() bool { return len(n.roster.Relays()) >= checkers || n.roster.allTried.Load() })
+	n.await(ctx, r.changed, func() bool { return n.roster.countLines() >= checkers || n.roster.allTried.Load() })
 	result := n.askForCallbacks()
 	n.await(ctx, r.called, r.allCame)
 

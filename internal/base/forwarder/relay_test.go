@@ -93,17 +93,24 @@ func (w *world) start(i int, behindNAT bool, peers ...int) *Node {
 	n.SetPools([]Pool{w.pool})
 	w.stops = append(w.stops, n.Close)
 	if !behindNAT {
-		w.wires.Shut(ipOf(i), false)
-		config := p2p.Config{
-			Self: p2p.ID(i + 1), Identity: own, Listen: ":7535", Sockets: w.hosts[i], Timeout: testTimeout, Relays: n,
-		}
-		for _, k := range peers {
-			peer := w.pool.Operators[k]
-			config.Peers = append(config.Peers, p2p.Peer{ID: p2p.ID(k + 1), Address: peer.Addresses[0], Identity: peer.Key[:]})
-		}
-		w.stops = append(w.stops, must(p2p.Open(config, quiet{})).Close)
+		w.openLinks(i, n, nil, peers)
 	}
 	return n
+}
+
+func (w *world) openLinks(i int, n *Node, fellows func(p2p.ID, int) []p2p.ID, peers []int) p2p.Links {
+	w.wires.Shut(ipOf(i), false)
+	config := p2p.Config{
+		Self: p2p.ID(i + 1), Identity: n.Caller.Key, Listen: ":7535", Sockets: w.hosts[i], Timeout: testTimeout, Relays: n,
+		Fellows: fellows,
+	}
+	for _, k := range peers {
+		peer := w.pool.Operators[k]
+		config.Peers = append(config.Peers, p2p.Peer{ID: p2p.ID(k + 1), Address: peer.Addresses[0], Identity: peer.Key[:]})
+	}
+	links := must(p2p.Open(config, quiet{}))
+	w.stops = append(w.stops, links.Close)
+	return links
 }
 
 func (w *world) startForwarders(numbers ...int) (forwarders []*Node) {

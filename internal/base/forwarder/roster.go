@@ -104,8 +104,10 @@ func (r *roster) init() {
 	r.sent.all, r.received.all = debts{}, debts{}
 }
 
-// Forwarders implements tunnel.Carrier.
-func (r *roster) Relays() []Key { return r.live.Load().forwarders }
+// Relays implements tunnel.Carrier.
+func (r *roster) Relays(Key) []Key { return r.live.Load().forwarders }
+
+func (r *roster) countLines() int { return len(r.live.Load().forwarders) }
 
 // Lacks implements tunnel.Carrier.
 func (r *roster) Lacks(forwarder, key Key) bool {

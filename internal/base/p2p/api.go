@@ -62,6 +62,10 @@ type Config struct {
 	// HasTime reports whether a frame could bear it if its loss were repaired half a second later than usual.
 	// That saves acknowledgements. It must not block. With nil, no frame could.
 	HasTime func(frame []byte) bool
+	// Fellows returns up to so many peers that share a committee with a peer, and so have links to it. Where a route is
+	// broken, a link goes through those. It must not block, or call the links. With nil, no link goes through a peer,
+	// and none through us.
+	Fellows func(peer ID, most int) []ID
 	// OnChange is called whenever Peers, Linked, Unlinked or SelfTwinReporters of the Stats may have changed. It may be nil.
 	// It must not block, or call the links.
 	OnChange func()
@@ -108,7 +112,7 @@ type Stats struct {
 	Dropped           uint64 `json:"frames_dropped"`                // not sent: no room, too old, unknown to the peer, or no such peer
 	Oversize          uint64 `json:"frames_oversize"`               // received and skipped
 
-	Relayed     []ID          `json:"relayed,omitempty"` // linked peers that we reach only through forwarders
+	Relayed     []ID          `json:"relayed,omitempty"` // linked peers that we reach only through other operators
 	WhyUnlinked map[ID]string `json:"why_unlinked,omitempty"`
 
 	StreamOnly []ID           `json:"stream_only,omitempty"` // linked peers with which datagrams do not get through

@@ -37,10 +37,14 @@ func (b *bucket) exhaustedFor(limit time.Duration) bool {
 }
 
 // allow takes one token, unless that would be a debt.
-func (b *bucket) allow(now time.Time) bool {
-	if b.charge(now, 1) == 0 {
+func (b *bucket) allow(now time.Time) bool { return b.allowN(now, 1) }
+
+func (b *bucket) allowN(now time.Time, n int) bool {
+	if b.charge(now, n) == 0 {
 		return true
 	}
-	b.spent--
+	b.refund(n)
 	return false
 }
+
+func (b *bucket) refund(n int) { b.spent = max(0, b.spent-float64(n)) }

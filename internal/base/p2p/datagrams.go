@@ -3,7 +3,6 @@ package p2p
 import (
 	"net"
 	"net/netip"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/base/datagram"
 	"github.com/splitkey/splitkey/internal/base/sockets"
@@ -78,8 +77,8 @@ func (l *link) Deliver(frame []byte) {
 func (l *link) RepairsWait() {
 	l.peer.mu.Lock()
 	defer l.peer.mu.Unlock()
-	if !l.retired {
-		l.expectAnswer(time.Now())
+	if !l.retired && l.liveness <= expecting {
+		l.ask(2 * l.peer.network.timeout)
 	}
 	l.wakeWriter()
 }

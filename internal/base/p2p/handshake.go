@@ -98,11 +98,13 @@ var errOtherCertificate = fmt.Errorf("%w: the other side's certificate has anoth
 func (n *network) prepareHandshake(s *socket) error {
 	return errors.Join(
 		s.SetDeadline(time.Now().Add(handshakeTime)),
-		s.setUserTimeout(max(2*n.timeout, 2*time.Second)),
+		s.setUserTimeout(n.userTimeout()),
 		// Until the link is up, brisk keep-alives end a handshake that a partition has cut.
 		s.setKeepAlive(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}),
 	)
 }
+
+func (n *network) userTimeout() time.Duration { return max(2*n.timeout, 2*time.Second) }
 
 // turn is the one handshake that may run with one incarnation of a peer. The side with the lower key chooses it.
 // On a busy machine both sides often dial at once, and the second handshake would be wasted.

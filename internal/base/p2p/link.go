@@ -20,7 +20,7 @@ const lingerTime = 10 * time.Second
 
 // link is one authenticated connection. It has a reading goroutine, and a
 // writing one only while there is something to write. Those two take peer.mu
-// themselves; send, retire, drop, wakeWriter and takeSignal need it held.
+// themselves; send, retire, drop, enqueue, wakeWriter and takeSignal need it held.
 type link struct {
 	peer        *peer
 	socket      *socket
@@ -29,6 +29,7 @@ type link struct {
 	version     int    // the peer's, which may be later than ours
 	announced   tagSet // the new tags that the peer knows
 	serial      header // the peer's serial when this link came up
+	began       time.Time
 
 	ctx  context.Context // ends when the link is dropped
 	stop context.CancelFunc
@@ -39,6 +40,7 @@ type link struct {
 
 	// The rest is guarded by peer.mu.
 	queue      queue
+	recent     recent
 	ping, pong header // signals to be written, or zero
 	writing    bool
 	retired    bool // takes no more frames, and ends once both directions have
@@ -48,6 +50,7 @@ type link struct {
 	liveness liveness
 	alarm    *time.Timer
 	alarmDue time.Time
+	silentAt time.Time // unless the latest ping is answered
 	heardAt  time.Time
 	aliveAt  header // the peer's serial when we sent the latest ping that was answered
 
@@ -59,6 +62,8 @@ type link struct {
 func newLink(p *peer, s *socket, conn *tls.Conn, incarnation uint64) *link {
 	l := &link{peer: p, socket: s, conn: conn, incarnation: incarnation, serial: p.serial, aliveAt: p.serial}
 	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.began = time.Now()
+	l.beginActivity()
 	return l
 }
 
@@ -70,6 +75,11 @@ func (l *link) send(e entry) {
 		return // the flow finds out whether the peer is there
 	}
 	l.expectAnswer(e.sent)
+	l.enqueue(e)
+}
+
+// enqueue sends a frame on the stream.
+func (l *link) enqueue(e entry) {
 	n := l.peer.network
 	n.dropped.Add(l.queue.expire(e.sent.Add(-4 * n.timeout))) // a slot old, and of no use
 	if !l.queue.push(e) {
@@ -103,8 +113,12 @@ func (l *link) drop(reason error) {
 	}
 	p.network.log.Debug("link down", "peer", p.ID, "reason", reason)
 	p.links = slices.Delete(p.links, i, i+1)
+	if l.liveness >= asked && p.inService() == 0 {
+		l.salvage(&p.waiting)
+	}
 	l.retired, l.writeDone = true, true
 	l.stopAlarm()
+	l.endActivity()
 	l.stop()
 	l.socket.hangUp()
 	if l.flow != nil {
@@ -129,7 +143,7 @@ func (l *link) finish(direction *bool, err error) {
 
 func (l *link) wakeWriter() {
 	owes := !l.queue.empty() || l.ping != 0 || l.pong != 0 || l.toldTwin != l.peer.twins || l.retired
-	owes = owes || l.toldShut != l.peer.network.shut()
+	owes = owes || l.toldShut != l.claimsShut()
 	owes = owes || l.flow != nil && l.flow.HasRepairs()
 	if owes && !l.writing && !l.writeDone {
 		l.writing = true
@@ -187,12 +201,15 @@ func (l *link) fill(record []byte) (filled, rest []byte, goodbye bool) {
 		if signal != 0 {
 			record = signal.appendTo(record)
 		}
+		l.remember(frame)
 		record = header(len(frame)).appendTo(record)
 		n := min(len(frame), cap(record)-len(record))
 		record, rest = append(record, frame[:n]...), frame[n:]
 	}
 	if len(record) == 0 {
 		l.writing, goodbye = l.retired, l.retired // after a goodbye, no other writer may start
+	} else {
+		l.noteWrite()
 	}
 	return record, rest, goodbye
 }
@@ -208,7 +225,7 @@ func (l *link) takeSignal() (signal header) {
 		if l.toldTwin {
 			signal |= 1
 		}
-	case l.toldShut != l.peer.network.shut():
+	case l.toldShut != l.claimsShut():
 		signal = signalShut
 		l.toldShut = !l.toldShut
 		if l.toldShut {
@@ -270,8 +287,12 @@ func (l *link) spend(budget *bucket, n int) error {
 func (l *link) admit() error { return l.spend(&l.peer.frames, 1) }
 
 func (l *link) frame(frame []byte) {
-	if !l.isRepeated() {
-		l.peer.network.handler.Frame(l.peer.ID, frame)
+	switch n := l.peer.network; {
+	case l.isRepeated():
+	case n.detours != nil && isCarried(frame):
+		n.detours.take(l, frame)
+	default:
+		n.handler.Frame(l.peer.ID, frame)
 	}
 }
 

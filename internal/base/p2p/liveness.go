@@ -12,6 +12,7 @@ type liveness uint8
 const (
 	responsive liveness = iota
 	expecting           // we opened a conversation, and nothing has come back
+	asked               // we have sent a ping, and will soon ask the peer's fellows too
 	pinged
 	// A silent link is kept and used while we dial for a better one: its peer
 	// may only be paused, and then no dial gets as far as a handshake.
@@ -22,17 +23,23 @@ const (
 // The last frame of a conversation is never answered, and a ping for each would be a large part of all traffic.
 func (l *link) expectAnswer(now time.Time) {
 	if timeout := l.peer.network.timeout; l.liveness == responsive && now.Sub(l.heardAt) > timeout/2 {
-		l.setAlarm(expecting, timeout)
+		l.setAlarm(expecting, timeout/2)
 	}
 }
 
-// challenge asks whether a link is still alive now that its peer has made a newer one.
-func (l *link) challenge() { l.sendPing(4 * l.peer.network.timeout) }
+// ask pings the peer, and gives it so long to answer.
+func (l *link) ask(patience time.Duration) {
+	l.silentAt = time.Now().Add(patience)
+	l.sendPing(asked, l.peer.network.timeout/8)
+}
 
-func (l *link) sendPing(wait time.Duration) {
+// challenge asks whether a link is still alive now that its peer has made a newer one.
+func (l *link) challenge() { l.sendPing(pinged, 4*l.peer.network.timeout) }
+
+func (l *link) sendPing(state liveness, wait time.Duration) {
 	l.ping = signalPing | l.peer.serial
 	l.wakeWriter()
-	l.setAlarm(pinged, wait)
+	l.setAlarm(state, wait)
 }
 
 func (l *link) heard(now time.Time) {
@@ -72,7 +79,12 @@ func (l *link) onAlarm() {
 		// We ourselves were paused or behind, so the answer may be waiting unread.
 		l.setAlarm(l.liveness, timeout)
 	case l.liveness == expecting:
-		l.sendPing(timeout)
+		l.ask(timeout * 3 / 2)
+	case l.liveness == asked:
+		l.setAlarm(pinged, max(time.Until(l.silentAt), timeout/2))
+		if l == p.current(l.incarnation) {
+			p.seek()
+		}
 	case p.inService() > 1:
 		l.drop(errors.New("no answer to a ping"))
 	default:

@@ -13,7 +13,8 @@ import (
 // socket is the connection under a link. It is TCP, unless it is forwarded or in the lab.
 type socket struct {
 	net.Conn
-	relayed       bool
+	relayed       bool // it is a tunnel
+	isDetour      bool // a tunnel through fellows' links
 	trusted       bool
 	doubtful      bool // its knock may be a repeat, and its caller has not confirmed it yet
 	repeated      bool // it is doubtful, and its knock seems to have come before
@@ -93,6 +94,6 @@ func (s *socket) setUserTimeout(d time.Duration) error {
 // trust lifts the limits of the handshake.
 func (s *socket) trust() error {
 	s.trusted = true
-	keepAlive := net.KeepAliveConfig{Enable: true, Idle: jitter(keepAliveIdle), Interval: 15 * time.Second, Count: 2}
+	keepAlive := net.KeepAliveConfig{Enable: true, Idle: jitter(keepAliveIdle), Interval: 15 * time.Second, Count: 4}
 	return errors.Join(s.SetDeadline(time.Time{}), s.setKeepAlive(keepAlive))
 }

@@ -215,3 +215,23 @@ func BenchmarkOperator(b *testing.B) {
 	measure("200 B echoes", 50_000, 200)
 	measure("48 KiB echoes", 3*len(nodes), 48<<10)
 }
+
+func userTimeoutOf(l *link) (ms int) {
+	must(0, must(l.socket.Conn.(syscall.Conn).SyscallConn()).Control(func(fd uintptr) {
+		ms = must(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT))
+	}))
+	return ms
+}
+
+// With a limit, Linux ends a connection whose first keep-alive is lost. bench/pipe.sh shows that with a real cut.
+func TestOnlyAStreamInUseHasALimitOnUnacknowledgedData(t *testing.T) {
+	tier.RealTime(t)
+	t.Parallel()
+	a, b := newNode(t, 1), newNode(t, 2)
+	join(a, b)
+	eventually(t, "the idle stream has no limit", func() bool { return userTimeoutOf(a.linksTo(2)[0]) == 0 })
+	eventually(t, "the busy stream has one", func() bool {
+		a.Send(2, make([]byte, MaxFrame))
+		return userTimeoutOf(a.linksTo(2)[0]) > 0
+	})
+}

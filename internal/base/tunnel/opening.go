@@ -108,7 +108,7 @@ func (d *dial) run(ctx context.Context, mayGiveUp func() bool) error {
 // ask sends the opening to the forwarders that may have the callee, and have not been asked. It returns what we still lack.
 func (d *dial) ask(asked map[Key]bool) error {
 	carrier := d.endpoint.Carrier
-	forwarders := carrier.Relays()
+	forwarders := carrier.Relays(d.name.other)
 	if len(forwarders) == 0 {
 		return errNoForwarders
 	}

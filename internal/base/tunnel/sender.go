@@ -57,7 +57,7 @@ func (c *Conn) send(data []byte) {
 
 // rankedPaths returns a path for each forwarder that we can send to, the most promising first.
 func (c *Conn) rankedPaths(now time.Time) []*path {
-	forwarders := c.endpoint.Carrier.Relays()
+	forwarders := c.endpoint.Carrier.Relays(c.other.Key)
 	paths := make([]*path, len(forwarders))
 	for i, forwarder := range forwarders {
 		if c.paths[forwarder] == nil {

@@ -12,9 +12,8 @@ func (e *Endpoint) SoleRelays() (sole []Key) {
 	e.mu.Lock()
 	tunnels := slices.Collect(maps.Values(e.tunnels))
 	e.mu.Unlock()
-	forwarders := e.Carrier.Relays()
 	for _, c := range tunnels {
-		if forwarder, found := c.soleForwarder(forwarders); found && !slices.Contains(sole, forwarder) {
+		if forwarder, found := c.soleForwarder(e.Carrier.Relays(c.other.Key)); found && !slices.Contains(sole, forwarder) {
 			sole = append(sole, forwarder)
 		}
 	}

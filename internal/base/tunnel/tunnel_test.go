@@ -42,7 +42,7 @@ type carrier struct {
 
 func (carrier) Lacks(_, _ Key) bool { return false }
 
-func (c carrier) Relays() (forwarders []Key) {
+func (c carrier) Relays(Key) (forwarders []Key) {
 	for i := range c.w.conducts {
 		forwarders = append(forwarders, Key{byte(i)})
 	}
@@ -325,7 +325,7 @@ func TestReplayedOpeningsAreBoundedAndNeverAccepted(t *testing.T) {
 
 type noForwarders struct{}
 
-func (noForwarders) Relays() []Key           { return nil }
+func (noForwarders) Relays(Key) []Key        { return nil }
 func (noForwarders) Lacks(_, _ Key) bool     { return false }
 func (noForwarders) Send(Key, Party, []byte) {}
 

@@ -65,6 +65,7 @@ import (
 //   - 0x84, absence, only to a peer that has announced it: no clock, and one `absence` record.
 //   - 0x85, the sender's wall clock and genesis time, only to a peer that has announced it.
 //   - 0x8a, address book: no clock, and one `address book page` record.
+//   - 0x92, 0x93, a packet of a detour, only to a peer that has announced them.
 
 const (
 	// SmallFrame is the most that a frame takes. A block travels in pieces.

@@ -33,7 +33,7 @@ func lineMessage(kind byte, parts ...[]byte) []byte {
 
 func (r *repeater) Lacks(_, _ tunnel.Key) bool { return false }
 
-func (r *repeater) Relays() (forwarders []tunnel.Key) {
+func (r *repeater) Relays(tunnel.Key) (forwarders []tunnel.Key) {
 	for forwarder := range r.lines {
 		forwarders = append(forwarders, forwarder)
 	}

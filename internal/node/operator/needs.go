@@ -1,7 +1,10 @@
 package operator
 
 import (
+	"slices"
+
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -20,6 +23,24 @@ func (o *operator) orderDials(duties []duty.Duty) {
 			}
 		}
 	}
+}
+
+// fellowsOf is p2p.Config.Fellows.
+func (o *operator) fellowsOf(peer p2p.ID, most int) (fellows []p2p.ID) {
+	if !o.driver.Running() {
+		return nil
+	}
+	for _, committee := range o.driver.InService().CommitteesOf(cluster.OperatorID(peer)) {
+		for _, member := range committee.Members {
+			if id := p2p.ID(member); id != peer && member != o.record.ID && !slices.Contains(fellows, id) {
+				fellows = append(fellows, id)
+			}
+		}
+		if len(fellows) >= most {
+			return fellows[:most]
+		}
+	}
+	return fellows
 }
 
 // isLinking reports whether we have yet to try some of our peers.

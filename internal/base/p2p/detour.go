@@ -1,0 +1,161 @@
+package p2p
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/tunnel"
+)
+
+// A detour is a link whose tunnel runs over the standing links of a few third operators, its carriers. This file says
+// when one is made, and through whom; carry.go has the carriers' part.
+//
+// A peer's silence does not say whether it is dead, busy or cut off. So we first seek it: each carrier passes a byte to
+// it, and its answer back. Only a peer that answers that way, and not directly, is worth a handshake. A dead machine so
+// costs each of its peers a few short frames, and no operator is everybody's carrier.
+// journal/decisions/detours.md has the reasons and the numbers.
+const (
+	// We seek through so many of the peer's fellows, and so many others in case those are cut off too.
+	fellowCarriers = 4
+	otherCarriers  = 2
+	mostCarriers   = fellowCarriers + otherCarriers
+	// fellowsKept leaves a choice when some are down.
+	fellowsKept = 4 * fellowCarriers
+	// The pause between two searches for one peer doubles up to so many times Config.Timeout.
+	longestSeekPause = 16
+	// For all peers together, so many searches may begin at once, and then so many in each Config.Timeout.
+	seekBurst = 64
+	seekRate  = 16
+)
+
+// detour is our search for one peer, and what it may send through us. The peer's mutex guards all but the carriers.
+type detour struct {
+	fellows  []ID // nil until they are needed
+	soughtAt time.Time
+	pause    time.Duration // after that search
+	answered bool          // that search has been
+	dialling bool
+
+	// The tunnel reads these with its own mutex held. They are never changed in place.
+	chosen atomic.Pointer[[]*peer] // the carriers of our latest search
+	proven atomic.Pointer[[]*peer] // those that have last brought something in the peer's name
+
+	allowances
+}
+
+// worthSeeking is asked after a failed dial. It needs p.mu held.
+func (p *peer) worthSeeking(failure error) bool {
+	d, n := &p.dialler, p.network
+	switch {
+	case p.passive, errors.Is(failure, errCrossed):
+		return false
+	case n.hidden():
+		return d.failures >= doubtAfter // the forwarders come first: they carry more, and every hidden peer is there
+	case d.refused, d.slowHello:
+		// Its machine has answered. But so does a firewall, or whoever has taken over its address.
+		return time.Since(p.sentAt) < 2*n.timeout
+	}
+	return true
+}
+
+// seek looks for a peer through others, unless we have lately done so. It needs p.mu held.
+func (p *peer) seek() {
+	d, n, now := &p.detour, p.network, time.Now()
+	if n.detours == nil || now.Sub(d.soughtAt) < d.pause || !n.detours.maySeek(now) {
+		return
+	}
+	d.soughtAt, d.pause = now, min(max(2*d.pause, n.timeout/2), longestSeekPause*n.timeout)
+	d.answered = false
+	if d.fellows == nil {
+		d.fellows = n.detours.fellows(p.ID, fellowsKept)
+	}
+	go p.seekThrough(d.fellows) // no peer's mutex may be held while another's is taken
+}
+
+func (p *peer) seekThrough(fellows []ID) {
+	peers := p.network.peers()
+	var carriers []*peer
+	choose := func(c *peer) {
+		if c != nil && c != p && !slices.Contains(carriers, c) && c.canCarry() {
+			carriers = append(carriers, c)
+		}
+	}
+	for _, i := range rand.Perm(len(fellows)) {
+		if len(carriers) < fellowCarriers {
+			choose(peers[fellows[i]])
+		}
+	}
+	for _, c := range peers { // in a random order
+		if len(carriers) == mostCarriers {
+			break
+		}
+		choose(c)
+	}
+	p.detour.chosen.Store(&carriers)
+	for _, c := range carriers {
+		c.carry(0, carriedFrame(tagPassOn, tunnel.Party{Key: p.key()}, []byte{kindSeek}))
+	}
+}
+
+// onFound takes the peer's answer to a search. If the direct way still owes its own, that way is broken.
+// A carrier can make the answer up, which costs us one dial for each search.
+func (p *peer) onFound() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	d := &p.detour
+	if d.dialling || d.answered || time.Since(d.soughtAt) > 2*p.network.timeout || p.closed() {
+		return
+	}
+	d.answered = true
+	if slices.ContainsFunc(p.links, func(l *link) bool { return !l.retired && l.liveness < pinged }) {
+		return
+	}
+	for _, l := range p.links {
+		if !l.retired {
+			l.liveness = silent
+		}
+	}
+	p.reviewLinks()
+	d.dialling = true
+	go func() {
+		err := p.connectBy(throughFellows, new(atomic.Int32))
+		p.network.log.Debug("tried a detour", "peer", p.ID, "error", err)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		d.dialling = false
+	}()
+}
+
+// noteCarrier adds one that has brought something in the peer's name. So the end that was sought has carriers too.
+func (d *detour) noteCarrier(c *peer) {
+	for {
+		before := d.proven.Load()
+		known := listAt(before)
+		if slices.Contains(known, c) {
+			return
+		}
+		after := append([]*peer{c}, known[:min(len(known), mostCarriers-1)]...)
+		if d.proven.CompareAndSwap(before, &after) {
+			return
+		}
+	}
+}
+
+func (d *detour) carriers() (keys []tunnel.Key) {
+	for _, c := range slices.Concat(listAt(d.chosen.Load()), listAt(d.proven.Load())) {
+		if !slices.Contains(keys, c.key()) {
+			keys = append(keys, c.key())
+		}
+	}
+	return keys
+}
+
+func listAt(list *[]*peer) []*peer {
+	if list == nil {
+		return nil
+	}
+	return *list
+}
