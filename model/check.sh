@@ -41,7 +41,7 @@ recovery no_surround_vote      -DONE_LOWEST_SOURCE -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_surround_vote      -DSIGN_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
 recovery holds                 -DVOUCH -DEPOCHS=1
 recovery no_surround_vote      -DCONFIRM_OLD_EPOCH -DEPOCHS=3 -DSLOTS=1 -DSTARTS=0
-snapshot holds
+snapshot holds                 -DLENDS
 clock    holds                 -DNODES=2 -DCOARSE -DROUND_TRIP=1
 recovery no_surround_vote      -DREPORTS_OF_START_EPOCH -DEPOCHS=3 -DSLOTS=1 -DLAG=0
 recovery no_double_vote        -DKEEPS_TOO_SOON -DKEEP_ADOPTED -DEPOCHS=1
@@ -173,6 +173,17 @@ snapshot no_needless_start     -DSTEP_LIMIT=9
 snapshot no_needless_start     -DDATE_AGE=9 -DYOUNGEST=31
 snapshot delay_is_bounded      -DSTEPS_DO_NOT_ADD_UP
 snapshot goal_unreached        -DGOAL
+snapshot snapshot_noticed      -DLENDS -DANY_WALL_TIME
+snapshot snapshot_noticed      -DLENDS -DANY_NODE_TIME
+snapshot snapshot_noticed      -DLENDS -DEARLIER_READING
+snapshot snapshot_noticed      -DLENDS -DNO_TOKEN
+snapshot snapshot_noticed      -DLENDS -DASK_BY_WALL_ALONE
+snapshot snapshot_noticed      -DLENDS -DNODES_SAY=0
+snapshot snapshot_noticed      -DLENDS -DLAST_QUESTION=9
+snapshot snapshot_noticed      -DLENDS -DNO_RIGHT_CLOCK
+snapshot not_before_the_slot   -DLENDS -DUNCONFIRMED_GUARANTOR
+snapshot snapshot_noticed      -DLENDS -DF_GUARANTORS
+snapshot goal_unreached        -DLENDS -DGOAL_LENDS
 '
 
 # pool/README.md explains these.
@@ -292,6 +303,7 @@ search() {
 	name="$model $*"
 	folder=$(mktemp -d "$scratch/XXXXXX")
 	cp "$models/$model.pml" "$models/pool/common.h" "$folder"
+	[ "$model" != snapshot ] || cp "$models/lending.pml" "$folder"
 	cd "$folder"
 	[ "$expected" = holds ] || set -- "$@" -DPROPERTY="$expected"
 	{

@@ -171,6 +171,10 @@ inline slot() {
 	gained = 0
 }
 
+#ifdef LENDS
+#include "lending.pml"
+#endif
+
 active proctype operator() {
 	select (offset : -SKEW .. SKEW);
 	do
@@ -181,6 +185,9 @@ active proctype operator() {
 			checked = false; reached = false; lagged = false
 		}
 	:: resume()
+#ifdef LENDS
+	:: measured -> lend()
+#endif
 	od;
 end:	skip
 }

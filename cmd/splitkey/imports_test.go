@@ -29,7 +29,7 @@ var productOrder = []string{
 	"keys/ceremony", "keys/keyapi", "keys/dkg", "keys/addressbook", "keys/sharedb", "keys/izarkey", "keys/mandatefile",
 	"keys/clusterfile", "keys/poollog", "keys/poolstate", "keys/mandate", "keys/lane", "keys/manifest", "keys/migrate",
 
-	"core/engine", "core/signing", "core/proposal", "core/blockbody", "core/agreement", "core/heads", "core/instance",
+	"core/engine", "core/lending", "core/signing", "core/proposal", "core/blockbody", "core/agreement", "core/heads", "core/instance",
 	"core/recovery", "core/wire", "core/slashing", "core/cluster", "core/qbft",
 
 	"eth/wallet", "eth/execution", "eth/trie", "eth/request", "eth/anchor", "eth/beacon", "eth/deposit", "eth/duty", "eth/izar",

@@ -33,6 +33,7 @@ func (b *blockRules) settle() {
 		b.proposal.Begin(b.join(view), b.slot.roster.proposerConfigOf(b.Duties[0]), b.slot.groundwork.heardEarly(b.task))
 		b.consensus = b.proposal
 	}
+	b.proposal.Lends = b.own == nil && b.lends()
 	b.consensus.See(view)
 	b.vote(true)
 }

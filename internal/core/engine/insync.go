@@ -80,11 +80,3 @@ func (g *gate) buildsUnconfirmedFrom() time.Time {
 
 // nodesAreSilent reports whether no node has answered in this slot, and none was out of sync when it last did.
 func (g *gate) nodesAreSilent() bool { return !g.inSync && !g.outOfSync }
-
-// conditionsOf returns what an act needs in this task.
-func (t *task) conditionsOf(act conditions) conditions {
-	if act == toAskSigner && (t.ID.Kind == duty.KindProposal || t.ID.Kind == duty.KindEnvelope) {
-		return toAskSignerForBlock
-	}
-	return act
-}

@@ -75,6 +75,7 @@ type member struct {
 	signer     *slashing.Signer
 	offset     time.Duration
 	lag        time.Duration // of all that it sends
+	stood      time.Duration // for how long both of its clocks have stood still, as in a snapshot
 	paused     bool
 	headless   bool               // its beacon node announces no block
 	blockLag   time.Duration      // how late its beacon node announces each block
@@ -131,7 +132,7 @@ func newNetworkOf(t testing.TB, operators uint32, committees [][]uint32, success
 }
 
 func (n *network) instant(m *member) engine.Instant {
-	return engine.Instant{Wall: n.now.Add(m.offset), Mono: n.now.Sub(chain.Genesis)}
+	return engine.Instant{Wall: n.now.Add(m.offset - m.stood), Mono: n.now.Sub(chain.Genesis) - m.stood}
 }
 
 func (n *network) start(id cluster.OperatorID, disk *memdisk.Disk) *member {

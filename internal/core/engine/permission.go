@@ -78,7 +78,21 @@ const (
 	toAskSigner = stillInSync
 	// toAskSignerForBlock takes its place for a block and its envelope, which have no time for an answer: see renewSync.
 	toAskSignerForBlock = notOutOfSync
+	// toLend takes the place of all that needs an answer of our nodes, once f+1 members have stood in for them.
+	toLend = ownClockInSlot | notOutOfSync
 )
+
+// conditionsOf returns what an act needs in this task.
+func (t *task) conditionsOf(act conditions) conditions {
+	const ofOurNodes = nodeInSync | slotBegun | stillInSync
+	switch {
+	case act&ofOurNodes != 0 && t.lends():
+		return act&^ofOurNodes | toLend
+	case act == toAskSigner && (t.ID.Kind == duty.KindProposal || t.ID.Kind == duty.KindEnvelope):
+		return toAskSignerForBlock
+	}
+	return act
+}
 
 // may reports whether the conditions of an act hold in the present slot.
 // If they do not, may sees to it that the tasks are advanced again once they can hold.

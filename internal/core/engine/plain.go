@@ -44,7 +44,7 @@ func (plainRules) retire()             {}
 
 func (p plainRules) Use(signed duty.Signed) { p.submit(signed, nil) }
 func (plainRules) VotedFor() duty.Message   { return nil }
-func (p plainRules) MayBegin() bool         { return p.may(toBeginUnanswered) }
+func (p plainRules) MayBegin() bool         { return !p.lends() && p.may(toBeginUnanswered) }
 func (p plainRules) HoldsFrames() bool      { return p.slot.inbox.has(p.ID) }
 
 // Concurs is false of a member that has sent nothing, and so may be dead.
@@ -58,6 +58,13 @@ func (p plainRules) DeliverHeld(wanted func(wire.TaskFrame) bool) {
 type steppingStoneRules struct {
 	plainRules
 	next duty.Kind
+}
+
+// settle: a lender leaves out a reveal that was whole in the slot before. The others would take it for a sign that its node builds.
+func (s steppingStoneRules) settle() {
+	if !s.lends() || !s.slot.hasNeeded(s.Duties[0].As(s.next)) {
+		s.plainRules.settle()
+	}
 }
 
 func (s steppingStoneRules) Use(signed duty.Signed) { s.slot.wake(signed.Duty.As(s.next)) }

@@ -28,6 +28,7 @@ func (e *Engine) obeyRecovery() {
 		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done
 		e.slot = nil
 		e.words.Forget()
+		e.loans = newLoans(e.step)
 		for _, p := range e.peers.all {
 			p.clock = peerClock{}
 		}
@@ -50,6 +51,9 @@ func (e *Engine) onClocksRead(answer ClocksRead) {
 	e.recovery.HearClocks(answer.Began, answer.Readings)
 	e.noteClockAgrees(answer)
 	e.onSyncChecked(SyncChecked{answer.InSync})
+	if e.obeyRecovery(); e.slot != nil {
+		e.slot.guaranteeSlot(answer)
+	}
 }
 
 func (e *Engine) onPlansSaved(saved PlansSaved) {

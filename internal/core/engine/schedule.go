@@ -26,6 +26,7 @@ func (s *slot) schedule() {
 		if d.Kind == duty.KindSyncMessage {
 			s.inbox.syncDuties++
 		}
+		s.noteFellows(d)
 		opens, due := s.cfg.Chain.Window(d.Kind, d.Slot)
 		if opens.After(s.lastMilestone) {
 			s.addMilestone(opens)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/agreement"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/lending"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -33,6 +35,9 @@ type slot struct {
 	submits gathering
 
 	sightings agreement.Sightings
+
+	lender  *lending.Lender
+	fellows []cluster.OperatorID // with which we share a duty that takes a lent share
 
 	tasks    []*task
 	taskByID map[wire.Instance]*task
@@ -79,6 +84,7 @@ func (e *Engine) beginSlot(number duty.Slot) {
 		lastMilestone: start,
 		standingData:  e.heads.CarryOver(number),
 		sightings:     agreement.Sightings{},
+		lender:        lending.NewLender(e.step, number),
 		taskByID:      map[wire.Instance]*task{},
 		fetcher:       fetcher{&e.parts, map[fetchKey]*fetch{}, map[duty.Query]*fetch{}},
 		voted:         map[wire.Instance]duty.Message{},

@@ -50,6 +50,7 @@ func (s *slot) wakeDue() {
 func (s *slot) advanceAll() {
 	s.gate.retryAt = time.Time{} // whatever the gate still holds up sets that again
 	s.fetchAhead()
+	s.borrowWords()
 	s.warmFarLinks()
 	for _, t := range s.tasks {
 		t.advance()

@@ -17,6 +17,7 @@ const (
 	leaderDistrust leaveReason = "its leader had lied, or proposed a bad block"
 	leaderLagging  leaveReason = "its leader's node lagged"
 	noQuorumLeft   leaveReason = "too few members remained in it"
+	leaderHasNone  leaveReason = "its leader had no block"
 	leaderGaveWay  leaveReason = "its leader gave way to a better bid"
 	copiesTooSlow  leaveReason = "no leader's block body could have come in time"
 )
@@ -34,6 +35,8 @@ func (m *Machine) leaveReason() leaveReason {
 		return leaderDistrust
 	case !phase.Proposed && m.parents.hasBetter(m.proposedOutline()):
 		return leaderLagging
+	case !progress.Proposed && !progress.Backed && (progress.Resigned || m.Lends && m.leads()):
+		return leaderHasNone
 	case m.tooFewRemain():
 		return noQuorumLeft
 	case m.leaderPassed():

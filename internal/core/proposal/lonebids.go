@@ -30,7 +30,7 @@ func (m *Machine) awaitsOffers() bool {
 	if asked := m.timer.asked; m.Pace.Due.Sub(asked) <= asked.Sub(m.Pace.Opens) {
 		return false
 	}
-	alive := m.heardInSlot()
+	alive := m.heardInSlot() &^ m.timer.idle
 	for place, offer := range m.appraiser.offers {
 		if offer == nil && alive.Has(place) && !m.distrusts(m.Committee.Members[place]) {
 			return true

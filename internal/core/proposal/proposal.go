@@ -23,6 +23,9 @@ import (
 // Machine is one proposal. It takes frames from its task's first moment, and is an agreement.Rules once it has joined.
 type Machine struct {
 	agreement.Agreement
+	// Lends says that our node is silent, so that we only follow the others. Set it before See.
+	Lends bool
+
 	body      *blockbody.Transfer
 	heads     *heads.Log
 	history   *History
@@ -37,6 +40,7 @@ type Machine struct {
 	short     instance.Places // the members that have declared a shortfall
 
 	// What the values were last judged by.
+	lent       bool
 	bodiesHeld int
 	judgedWith knowledge
 
@@ -66,8 +70,8 @@ func (m *Machine) Begin(terms agreement.Terms, config duty.ProposerConfig, heard
 // An outline is judged by the query, and again whenever a block body has come, or the appraiser has news.
 func (m *Machine) See(view duty.View) {
 	m.View = view
-	changed := m.body.Held() != m.bodiesHeld
-	m.bodiesHeld = m.body.Held()
+	changed := m.body.Held() != m.bodiesHeld || m.Lends != m.lent
+	m.bodiesHeld, m.lent = m.body.Held(), m.Lends
 	m.noteOnce(&m.timer.asked, true)
 	m.noteOnce(&m.timer.built, view.Own != nil)
 	changed = m.reviewParents() || changed
@@ -133,7 +137,7 @@ func (m *Machine) Verdict(encoded []byte) qbft.Verdict {
 		return m.Withhold(qbft.Hearsay, why)
 	case m.parents.doubts(value):
 		return m.Withhold(qbft.Hearsay, errOtherParent)
-	case outlined && m.awaitsBody(outline), !m.View.FirstHand(value):
+	case m.Lends, outlined && m.awaitsBody(outline), !m.View.FirstHand(value):
 		return qbft.Hearsay
 	}
 	return qbft.FirstHand

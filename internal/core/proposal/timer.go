@@ -38,6 +38,7 @@ type proposalTimer struct {
 	// These are the same in all rounds.
 	asked      time.Time          // we joined, and asked our node for a value
 	built      time.Time          // our node answered
+	idle       instance.Places    // the members whose turn has passed with no proposal
 	reveal     *instance.Instance // the RANDAO reveal of this slot, or nil
 	heardEarly instance.Places    // the other members that sent their partial of the early RANDAO reveal
 }
@@ -96,6 +97,9 @@ func (m *Machine) followConsensus() {
 		timer.spared++
 	} else if timer.round != phase.Round && timer.slowBody {
 		timer.slowBodies++
+	}
+	if timer.round != phase.Round && timer.round > 0 && timer.proposed.IsZero() {
+		timer.idle = timer.idle.With(int(m.Voters.Leader(timer.round)))
 	}
 	if timer.round != phase.Round || timer.underway != phase.Underway {
 		timer.round = phase.Round

@@ -52,6 +52,10 @@ import (
 //     the receiver's latest frame; list of a committee's id (8), whether the vote is marked (0 or 1), and a list of
 //     sightings. A sighting is the signer's place, and either 0 and a signature (64), or n for the frame's nth signature.
 //     No committee comes twice. Each vote stands for a frame 25 or 27.
+//   - 32, whether a slot has just begun, only to a peer that has announced it: the slot; a token.
+//   - 33, the answer yes to that: as 32.
+//   - 34, request for proposals, only to a peer that has announced it: none.
+//   - 35, the answer to that: list of a slot, a validator index and the dependent root (32).
 //   - 40, coin shares, under Izar: instance; the signing root (32); list of a validator index, a leaf and a share (20).
 //     With an empty list, it is a sign of life as a proposal begins.
 //   - 41, leanXMSS partials: instance; the message as a blob; list of a validator index, the leaf, the signing root (32),
@@ -75,7 +79,7 @@ const (
 )
 
 // Frame is a *Consensus, *Votes, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer,
-// *Coins, *LeafPartials, a *LeafRequest, a *LeafWord or a PlanFrame.
+// *Coins, *LeafPartials, a *LeafRequest, a *LeafWord, a LendingFrame or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -190,6 +194,14 @@ func blank(tag byte) Frame {
 		return new(LeafRequest)
 	case tagLeafWord:
 		return new(LeafWord)
+	case TagSlotQuestion:
+		return new(SlotQuestion)
+	case tagSlotAnswer:
+		return new(SlotAnswer)
+	case TagProposalsRequest:
+		return new(ProposalsRequest)
+	case tagProposals:
+		return new(Proposals)
 	case tagOffer:
 		return new(Offer)
 	}

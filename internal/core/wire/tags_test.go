@@ -30,6 +30,10 @@ var pins = map[byte]string{
 	26: "ddac2c1794bd22c9",
 	27: "6f7db778cbe4021a",
 	28: "83c570fa594b84ca",
+	32: "7abde4b639344ee8",
+	33: "e5fb4457feb7f76d",
+	34: "ce15b25869f79c6b",
+	35: "f23770daa3c81a51",
 	40: "3888854d319dc3cf",
 	41: "ca0affb3b68deb7f",
 	42: "9692b81213c6c779",
@@ -66,6 +70,10 @@ func pinned() []wire.Frame {
 		&wire.LeafPartials{Instance: instance(duty.KindAttestation), Message: attestation, Partials: []wire.LeafPartial{
 			{Validator: 5, Leaf: 6, Root: duty.Root{7}, Randomizer: [20]byte{8}, Share: []byte{9}},
 		}},
+		&wire.SlotQuestion{Slot: 70, Token: 1 << 40},
+		&wire.SlotAnswer{Slot: 70, Token: 1 << 40},
+		&wire.ProposalsRequest{},
+		&wire.Proposals{Duties: []duty.Duty{{Kind: duty.KindProposal, Slot: 70, Validator: 5, DependentRoot: duty.Root{6}}}},
 		&wire.LeafRequest{Slot: 70},
 		&wire.LeafWord{Subject: subject, LeafWord: slashing.LeafWord{Slot: 70, Unused: []uint32{9, 300}}},
 	}

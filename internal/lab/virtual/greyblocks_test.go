@@ -9,9 +9,10 @@ import (
 )
 
 // everySlotOurs has one committee on three continents propose in every slot, with builders, under Heze.
-const everySlotOurs = `{operators: %[1]d, committee_sizes: {%[1]d: 1}, slots: %d, slots_per_epoch: 8, gloas_epoch: 0, heze_epoch: 0,
+// It is a YAML merge, so that a test's own keys go first.
+const everySlotOurs = `{<<: {operators: %[1]d, committee_sizes: {%[1]d: 1}, slots: %d, slots_per_epoch: 8, gloas_epoch: 0, heze_epoch: 0,
 own_blocks: true, proposal_share: 1.0, import_spread_ms: 400, builder_share: 0.9, listed_builders: 2,
-network: {rtt_ms: [[10, 90, 200], [90, 10, 160], [200, 160, 10]], jitter_ms: 5}, %s}`
+network: {rtt_ms: [[10, 90, 200], [90, 10, 160], [200, 160, 10]], jitter_ms: 5}}, %s}`
 
 const fourthIsDead = `{at: 0, who: {ids: [4]}, do: kill}`
 
@@ -62,4 +63,28 @@ func TestAVoteLandsOnceLaggingNodesHaveTheEpochsFirstBlock(t *testing.T) {
 	t.Parallel()
 	landEveryBlock(t, 4, 11, `build_ms: 400, events: [{at: 7.9, who: {ids: [1, 2]}, do: late_block, lag_ms: 15000}]`,
 		func(n *virtual.Network) { n.ExpectAllLanded(8, 11) })
+}
+
+func TestEveryDutyLandsWhileTwoNodesFreezeAsEachSlotBegins(t *testing.T) {
+	t.Parallel()
+	landEveryBlock(t, 4, 6, `build_ms: 1000, events: [{at: 0.9, who: {ids: [1, 2]}, do: frozen_node, freeze_ms: 3500}]`,
+		func(n *virtual.Network) { n.ExpectAllLanded(0, 6) })
+}
+
+// The last blocks are of an epoch that the hung node has never listed. A builder bids only for a proposer with preferences.
+func TestBuildersBlocksLandWhileANodeHangsForEpochsBesideADeadMember(t *testing.T) {
+	t.Parallel()
+	result := landEveryBlock(t, 4, 14,
+		`build_ms: 400, slots_per_epoch: 4, builder_share: 1, events: [`+fourthIsDead+`, {at: 0.5, who: {ids: [1]}, do: beacon_down}]`, nil)
+	if selfBuilt := result.Report.Gloas.Envelopes.Owed; selfBuilt > 0 {
+		t.Errorf("%d blocks took no builder's bid", selfBuilt)
+	}
+}
+
+func TestUnderIzarAMemberWhoseNodeFreezesLendsItsLeaves(t *testing.T) {
+	t.Parallel()
+	options := izarSeats(`slots: 6, proposal_share: 1, build_ms: 400,
+events: [` + fourthIsDead + `, {at: 0.9, who: {ids: [1]}, do: frozen_node, freeze_ms: 3500}]`)
+	options.Allow = []audit.Rule{audit.Liveness}
+	virtual.Run(t, options, func(n *virtual.Network) { n.ExpectAllLanded(0, 6) })
 }
