@@ -18,7 +18,7 @@ var productOrder = []string{
 	"cmd/splitkey", "cmd/splitkey-pool", "cmd/internal/poolcli", "cmd/internal/cli",
 
 	"node/doctor", "node/operator", "node/driver", "node/monitor", "node/monitor/page", "node/keeper", "node/tracker",
-	"node/absences", "node/profiles", "node/startcheck", "node/keymanager", "node/reseating", "node/ceremonies", "node/dealing",
+	"node/absences", "node/latenode", "node/profiles", "node/startcheck", "node/keymanager", "node/reseating", "node/ceremonies", "node/dealing",
 	"node/handover", "node/sharesync", "node/doppelganger", "node/keyenv", "node/logkeeper",
 
 	"pool/api", "pool/dashboard", "pool/accounts", "pool/watch", "pool/income", "pool/autoreplace", "pool/coordinator",

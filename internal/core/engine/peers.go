@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/wire"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // peers is what we know of the operators that we sit with.
@@ -33,6 +34,7 @@ type peer struct {
 	account account // of the peer's frames in the inbox
 	clock   peerClock
 	meter   instance.Meter
+	sighted duty.Slot // the last slot for which we have passed on its sighting
 }
 
 // meet brings the peers into line with the cluster. What we know of a peer that stays is kept.

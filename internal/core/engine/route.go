@@ -31,6 +31,7 @@ func (e *Engine) route(f taskFrame) {
 		e.step.Counters.Untimely++
 		return
 	}
+	e.slot.passOnSighting(f)
 	t := e.slot.taskByID[id]
 	if t == nil {
 		if !e.slot.deliverWarming(f) {

@@ -70,6 +70,7 @@ import (
 //   - 0x85, the sender's wall clock and genesis time, only to a peer that has announced it.
 //   - 0x8a, address book: no clock, and one `address book page` record.
 //   - 0x92, 0x93, a packet of a detour, only to a peer that has announced them.
+//   - 0x94, block for a late node, only to a peer that has announced it: no clock, and one `block for a late node` record.
 
 const (
 	// SmallFrame is the most that a frame takes. A block travels in pieces.

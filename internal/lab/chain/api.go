@@ -49,6 +49,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"POST /eth/v1/beacon/rewards/attestations/{epoch}":       s.attestationRewards,
 		"GET /eth/v1/beacon/rewards/blocks/{block}":              s.blockRewards,
 		"POST /eth/v1/beacon/rewards/sync_committee/{block}":     s.syncRewards,
+		"GET /eth/v2/beacon/blocks/{block}":                      s.pastBidBlock,
 		"GET /eth/v1/beacon/blinded_blocks/{block}":              s.pastBlindedBlock,
 		"POST /eth/v1/beacon/pool/voluntary_exits":               s.untilIzar(s.submitExit),
 		"POST /eth/v1/validator/prepare_beacon_proposer":         s.untilGloas(s.prepareProposers),
@@ -82,9 +83,6 @@ func (s *server) routeBeaconAPI(mux *http.ServeMux) {
 	routes := s.beaconRoutes()
 	if s.Plan.HasGloas() {
 		maps.Copy(routes, s.gloasRoutes())
-	}
-	if s.world.lateGossip {
-		routes["GET /eth/v2/beacon/blocks/{block}"] = s.pastBidBlock
 	}
 	for route, serve := range routes {
 		mux.Handle(route, s.node(serve))

@@ -103,6 +103,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(200, []object{}, "POST /eth/v1/validator/register_validator")
 
 	try(400, object{"message": object{"epoch": "1", "validator_index": "1"}, "signature": reveal}, "POST /eth/v1/beacon/pool/voluntary_exits")
+	try(200, nil, "GET /eth/v2/beacon/blocks/head")
 	try(200, nil, "GET /eth/v1/beacon/states/head/fork")
 	try(200, nil, "GET /eth/v1/beacon/states/head/pending_consolidations")
 	try(200, nil, "GET /eth/v1/beacon/states/head/pending_partial_withdrawals")
@@ -306,7 +307,7 @@ func TestAnswersHaveTheShapeOfARealNodes(t *testing.T) {
 	for _, c := range captures(t) {
 		i := slices.IndexFunc(routes, func(route string) bool { return matches(route, c.Method+" "+c.URI) })
 		if i < 0 {
-			continue // the one that no validator client needs: a past block
+			continue
 		}
 		compared++
 		ours := trials[slices.IndexFunc(trials, func(tr trial) bool { return matches(routes[i], tr.request) })]
@@ -329,7 +330,7 @@ func TestAnswersHaveTheShapeOfARealNodes(t *testing.T) {
 			}
 		}
 	}
-	if compared != len(captures(t))-1 {
+	if compared != len(captures(t)) {
 		t.Errorf("compared only %d exchanges", compared)
 	}
 }

@@ -19,7 +19,6 @@ var errBeforeGloas = &apiError{Code: http.StatusBadRequest, Message: "that is be
 func (s *server) gloasRoutes() map[string]func(*call) error {
 	return map[string]func(*call) error{
 		"GET /eth/v2/validator/duties/proposer/{epoch}":                    s.proposerDutiesV2,
-		"GET /eth/v2/beacon/blocks/{block}":                                s.pastBidBlock,
 		"POST /eth/v1/validator/duties/ptc/{epoch}":                        s.payloadDuties,
 		"GET /eth/v1/validator/payload_attestation_data":                   s.payloadAttestationData,
 		"POST /eth/v1/beacon/pool/payload_attestations":                    s.submitList(ethspec.PayloadAttestation),

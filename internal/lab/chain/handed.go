@@ -17,7 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
-// In a scenario with late_gossip, a block that one node serves can be published to another, which then imports it.
+// A block that one node serves can be published to another. Under late_gossip that node then imports it sooner.
 // A served block is made up, and neither hashes to its root nor has a signature. So the chain remembers what it has served.
 
 // handings holds when each node was first handed each block.
@@ -46,7 +46,9 @@ func (w *World) handedAt(operator uint32, b block) time.Duration {
 // takeHanded reports whether a published block is one that a node has served. It answers once this node has imported it.
 func (s *server) takeHanded(c *call, published submission) (isHanded bool, err error) {
 	found, served := s.world.handed.served.Load(published.block.Root)
-	if !served {
+	if !served && c.request.URL.Query().Has("broadcast_validation") { // which no operator asks for a block of its own
+		return true, badRequest(errors.New("invalid block: its proposer has not signed it"))
+	} else if !served {
 		return false, nil
 	}
 	b := found.(block)
@@ -91,6 +93,9 @@ func (s *server) noteServed(b block, body []byte) (err error) {
 // sendToHandOn serves a block of a fork with BLS signatures, as SSZ if the client asks for that.
 // published is what the publishing route takes, where that is more than the signed block.
 func (s *server) sendToHandOn(c *call, b block, message, published encodable) error {
+	if !c.wantsSSZ() {
+		return s.sendSigned(c, b, message)
+	}
 	signed, err := signedSSZ(message)
 	body := signed
 	if err == nil && published != nil {
@@ -101,9 +106,6 @@ func (s *server) sendToHandOn(c *call, b block, message, published encodable) er
 	}
 	if err != nil {
 		return err
-	}
-	if !c.wantsSSZ() {
-		return s.sendSigned(c, b, message)
 	}
 	c.Header().Set(versionHeader, s.forkName(b.slot))
 	send(c, contentSSZ, signed)

@@ -54,18 +54,17 @@ func (s *server) pastBlindedBlock(c *call) error {
 	return s.sendSigned(c, b, blind(whole, bellatrix.ExecutionAddress(landed.coinbase())))
 }
 
-// pastBidBlock serves blocks from Gloas on. The chain does not keep the payloads of earlier ones, and makes them up
-// only under late_gossip.
+// pastBidBlock serves whole blocks. The chain does not keep the payloads of those before Gloas, and makes them up.
 func (s *server) pastBidBlock(c *call) error {
 	w := s.world
 	b, err := s.namedBlock(c)
 	if err != nil {
 		return err
 	}
-	if !w.underGloas(b.slot) && w.lateGossip {
+	if !w.underGloas(b.slot) {
 		return s.pastFullBlock(c, b)
 	}
-	if !w.underGloas(b.slot) || b.slot == 0 {
+	if b.slot == 0 {
 		return errBeforeGloas
 	}
 	if err := s.checkAccepted(c, b.slot); err != nil {
@@ -88,21 +87,16 @@ func (s *server) pastBidBlock(c *call) error {
 	if w.underIzar(b.slot) {
 		c.Header().Set(versionHeader, ethspec.Izar)
 		signed := heze.Wrap(unsignedIzarBlock(q, bid))
-		if w.lateGossip {
-			body, err := signed.MarshalSSZ()
-			if err := errors.Join(err, s.noteServed(b, body)); err != nil {
-				return err
-			}
+		body, err := signed.MarshalSSZ()
+		if err := errors.Join(err, s.noteServed(b, body)); err != nil {
+			return err
 		}
 		return c.sendEncoded(signed, nil)
 	}
 	draft := &apigloas.BlockContents{Block: blockAround(&gloas.SignedExecutionPayloadBid{Message: bid}, q, noiseFrom(b.root))}
 	s.setSyncBits(c.view, b, draft.Block.Body.SyncAggregate)
 	message := builders.FormsOf(s.network, draft).Block
-	if w.lateGossip {
-		return s.sendToHandOn(c, b, message, nil)
-	}
-	return s.sendSigned(c, b, message)
+	return s.sendToHandOn(c, b, message, nil)
 }
 
 func (s *server) setSyncBits(view View, b block, aggregate *altair.SyncAggregate) {

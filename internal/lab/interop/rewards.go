@@ -25,6 +25,7 @@ func (e *earnings) judge() []finding {
 }
 
 // imports sees that the nodes really had the others' blocks late. Without that, the run would show nothing.
+// A member hands its node a fellow's block, so only the fifth node must be as late as its gossip.
 func (e *earnings) imports() finding {
 	var medians []time.Duration
 	asLateAsMeant := true
@@ -43,7 +44,7 @@ func (e *earnings) imports() finding {
 		medians = append(medians, median.Round(10*time.Millisecond))
 		meant := e.lags[i].least + e.lags[i].jitter/2
 		tolerance := importTolerance + e.lags[i].jitter/4
-		asLateAsMeant = asLateAsMeant && (median-meant).Abs() <= tolerance
+		asLateAsMeant = asLateAsMeant && median <= meant+tolerance && (i < committeeSize || median >= meant-tolerance)
 	}
 	return find("imports", asLateAsMeant,
 		"at the median, the members' nodes had a block %v after the home node, and the fifth node %v after it",

@@ -49,7 +49,7 @@ func TestEachLossBesidePlainClientsFailsItsOwnFinding(t *testing.T) {
 		"rewards":     loseTwoHeads(ourHolding),
 		"shared node": loseTwoHeads(sharing),
 		"blocks":      func(e *earnings) { delete(e.blocks, 1) },
-		"imports":     func(e *earnings) { e.heads[2] = e.homeHeads },
+		"imports":     func(e *earnings) { e.heads[committeeSize] = e.homeHeads },
 	} {
 		e := evenEarnings()
 		spoil(e)

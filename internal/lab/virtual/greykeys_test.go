@@ -52,6 +52,7 @@ func TestOnlyANodeWithLateGossipGainsByAHandedBlock(t *testing.T) {
 		t.Run(fork, func(t *testing.T) {
 			t.Parallel()
 			text := `{` + keys + `validators: 4, slots: 4, slots_per_epoch: 4, proposal_share: 0, events: [
+				{at: 1.9, for: 1, who: {ids: [2]}, do: isolate, direction: both},
 				{at: 2, for: 1, who: {ids: [2, 3]}, do: late_gossip, lag_ms: 5000}, {at: 2, for: 1, who: {ids: [3]}, do: late_block, lag_ms: 2000}]}`
 			imported := map[uint32]record.Import{}
 			var dir string

@@ -47,6 +47,8 @@ type Config struct {
 	OnSetback func()
 	// OnDuties is called outside the loop, with each list of duties that a beacon node gives. It may be nil.
 	OnDuties func([]duty.Duty)
+	// Courier may be nil. A late node is then handed no block.
+	Courier Courier
 }
 
 // Folder is what takes a while to open. The driver asks for the chain meanwhile.
@@ -157,6 +159,10 @@ func (d *Driver) perform(action engine.Action) {
 		d.checkSync()
 	case engine.ReadPayload:
 		d.readPayload(a)
+	case engine.Sighted:
+		if d.cfg.Courier != nil {
+			d.cfg.Courier.Sighted(a.By, a.Slot)
+		}
 	case engine.SavePlans:
 		d.writes.push(write{save: &a})
 	case engine.Sign:
