@@ -127,6 +127,9 @@ key-faults: ## kills at every step of a DKG; then replace a dead operator in 316
 rebalance: build ## plan 40,000 validators in three regions, and rebalance them under load after 30 operators join; wants 32 cores and jq
 	bench/rebalance.sh run scenarios/rebalance.yaml runs/rebalance
 
+upgrade: build ## upgrade 600 operators in four waves under load, from the programs in OLD or these; wants 32 cores, an hour and jq
+	mkdir -p runs && rm -rf runs/upgrade && bench/upgrade.sh runs/upgrade 600 40000 $(OLD)
+
 histories: ## the pool and the key managers in HISTORIES drawn histories of all kinds: four CPU-hours, so PART=3/20 runs one part
 	internal/lab/histories/sweep.sh 2000001 $(HISTORIES) $(PART)
 

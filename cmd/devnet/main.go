@@ -74,7 +74,8 @@ func newCommand() *cobra.Command {
 	}
 	cobra.EnableCommandSorting = false
 	root.AddCommand(runCommand(), auditCommand(), soakCommand(), interopCommand(), chainCommand(), depositCommand(), sendCommand(), elsewhereCommand(), departCommand(), validatorsCommand(),
-		prepareCommand(), depotCommand(), keysCommand(), hostCommand(), gatherCommand(), operatorCommand())
+		prepareCommand(), depotCommand(), keysCommand(), hostCommand(), gatherCommand(), operatorCommand(),
+		cli.VersionCommand("keeper "+keeper.Protocol)) // a worker asks that before `splitkey restart` ends it
 	for _, cmd := range root.Commands() {
 		check := cmd.Args
 		cmd.Args = func(cmd *cobra.Command, args []string) error {
@@ -98,12 +99,15 @@ func runCommand() *cobra.Command {
 	// Shows the run as a pool sees it. Off, since the watching takes CPU from the run. Turn it on for a demonstration.
 	// Its gain was not measured: journal/decisions/pool-watch.md.
 	serve := cmd.Flags().Bool("serve", false, "also serve the pool's live page, and print its address and its verdicts")
+	// Tries an upgrade. Off, since a run should judge the programs that it is made with. bench/upgrade.sh turns it on:
+	// journal/decisions/colours.md.
+	operatorsFrom := cmd.Flags().String("operators-from", "", "the operators run the splitkey and devnet in this `DIR`, such as an earlier release's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		job, err := readJob(args[0])
 		if err != nil {
 			return err
 		}
-		job.Serve = *serve
+		job.Serve, job.OperatorsFrom = *serve, *operatorsFrom
 		if job.Serve && (!job.DKG || job.Plan.InNamespaces()) {
 			return errors.New("--serve needs --keys dkg, and a scenario with no real packets")
 		}

@@ -39,6 +39,8 @@ type Job struct {
 	Serve      bool      // Run also serves the pool's page; this takes a DKG
 	Virtual    bool      // a Stage runs it, whose network can cut a route
 	Out        io.Writer // for progress
+
+	OperatorsFrom string // the folder with the programs that Run's operators run, unless it is empty
 }
 
 // Placement puts a range of operators on a machine.

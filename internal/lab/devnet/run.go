@@ -85,6 +85,9 @@ func launch(ctx context.Context, job Job, programs Programs, over fabric) error 
 		return nil
 	}
 	cfg := HostConfig{Dir: job.Dir, Operators: everyone(s.Plan), Data: job.Dir, Record: job.Dir, Timeout: runTimeout, Programs: programs, Out: job.Out}
+	if job.OperatorsFrom != "" {
+		cfg.Programs = Programs{Devnet: filepath.Join(job.OperatorsFrom, "devnet"), Splitkey: filepath.Join(job.OperatorsFrom, "splitkey")}
+	}
 	if job.DKG {
 		cfg.whenChainKnown = func() error {
 			err := giveGenesisToPool(job.Dir)
