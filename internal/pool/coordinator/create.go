@@ -37,6 +37,7 @@ func (p *Pool) ChooseCommittees(ctx context.Context, sizes []int, named []cluste
 }
 
 func (c *command) chooseCommittees(sizes []int, named []cluster.OperatorID) ([][]cluster.OperatorID, error) {
+	c.askClients()
 	pool := c.planner()
 	pool.Unread = c.options.delegated
 	committees, err := pool.Choose(sizes, named)

@@ -250,6 +250,7 @@ func (c *command) planRequest(r Request) ([]mandate.Order, error) {
 	}
 	least := max(int(c.OwnDelegation().LeastSize), 4)
 	size := cmp.Or(r.Size, (least+1)/3*3+1) // the next 3f+1
+	c.askClients()
 	return c.linked(func() ([]mandate.Order, error) {
 		pool := c.planner().Excluding(within.options.LeftOut...)
 		pool.Unread = true

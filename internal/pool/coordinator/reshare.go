@@ -44,6 +44,9 @@ func (p *Pool) Replace(ctx context.Context, leaver cluster.OperatorID, with ...c
 	for _, v := range scope {
 		known[v.ValidatorID] = true
 	}
+	if len(with) != 1 {
+		c.askClients()
+	}
 	outcome, err := m.move(planner.Replace(leaver, with...).EvenIfLogged(m.keys))
 	for v := range c.State().Seats(leaver) {
 		if !known[v.ValidatorID] {
@@ -62,6 +65,7 @@ func (p *Pool) Resize(ctx context.Context, keys []tbls.PublicKey, size int) (*re
 	if err != nil {
 		return nil, err
 	}
+	m.askClients()
 	return m.move(planner.Resize(size).EvenIfLogged(m.keys))
 }
 
@@ -102,6 +106,7 @@ func (p *Pool) PreviewRebalance(ctx context.Context) (planner.Rebalancing, error
 
 func (c *command) rebalancing() planner.Rebalancing {
 	c.rollCall()
+	c.askClients()
 	return c.planner().Rebalance(c.options.ToColours)
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -26,10 +27,26 @@ type seatNotes struct {
 	needed     []cluster.OperatorID                     // the members of a plan that cannot do without all of those
 	lacksFlags bool                                     // it has kept a silent member, since it does not know whether that was named
 	uncoloured error                                    // why its new committees do not keep to the colours
+	clients    map[cluster.OperatorID]string            // nil until askClients
 }
 
 // exchange is a committee in the place of that of a plan or a mandate. With no from, it is an earlier mandate's own.
 type exchange struct{ from, to []cluster.OperatorID }
+
+// clientsPatience is short, because a large pool always has a silent operator, and the clients are only a soft label.
+const clientsPatience = 3 * time.Second
+
+// askClients comes before a choice of members. An operator that is too slow for it does not count as silent.
+func (c *command) askClients() {
+	if c.seating.clients != nil {
+		return
+	}
+	caller := c.Caller()
+	caller.Timeout = min(caller.Timeout, clientsPatience)
+	conns := caller.Connect(c.ctx, c.silent)
+	defer conns.Close()
+	c.seating.clients = survey.Clients(conns, c.serving())
+}
 
 // callMembers finds out whether the members of some committees answer. If one does not, it calls all operators, so that
 // the choice of another takes no further wait.

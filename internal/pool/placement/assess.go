@@ -16,11 +16,12 @@ import (
 // Assessment is how well some committees are spread.
 type Assessment struct {
 	Validators int            `json:"validators"`
-	Load       []Operator     `json:"load"`         // by name, with the committees' seats counted
-	Unlabelled map[string]int `json:"unlabelled"`   // for each label, how many operators do not give it
-	Shared     []SharedCause  `json:"shared"`       // the labels that more than f members of a committee have
-	One        Failure        `json:"worst_of_one"` // cause
-	Two        Failure        `json:"worst_of_two"` // causes at once
+	Load       []Operator     `json:"load"`           // by name, with the committees' seats counted
+	Unlabelled map[string]int `json:"unlabelled"`     // for each label, how many operators do not give it
+	Shared     []SharedCause  `json:"shared"`         // the labels that more than f members of a committee have
+	One        Failure        `json:"worst_of_one"`   // cause
+	Two        Failure        `json:"worst_of_two"`   // causes at once
+	Clients    []Failure      `json:"client_outages"` // the worst first; none unless the operators were asked
 	Colours    *Colouring     `json:"colours,omitempty"`
 }
 
@@ -60,7 +61,7 @@ func Assess(ops []Operator, committees [][]cluster.OperatorID) Assessment {
 	r := newRoster(slices.SortedFunc(slices.Values(ops), func(a, b Operator) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
 	}))
-	report := Assessment{Validators: len(committees), Load: r.ops, Unlabelled: map[string]int{}}
+	report := Assessment{Validators: len(committees), Load: r.ops, Unlabelled: map[string]int{}, Clients: []Failure{}}
 	var causes []string // the labels, then the operators
 	for _, l := range r.labels {
 		causes = append(causes, l.String())
@@ -95,6 +96,14 @@ func Assess(ops []Operator, committees [][]cluster.OperatorID) Assessment {
 	}
 	report.Shared = SharedCauses(Causes(ops), committees)
 	report.One, report.Two = harm.worst(causes)
+	for cause, l := range r.labels {
+		if l.key == ClientKey {
+			report.Clients = append(report.Clients, harm.alone[cause])
+		}
+	}
+	slices.SortFunc(report.Clients, func(a, b Failure) int {
+		return cmp.Or(b.Stopped-a.Stopped, b.Touched-a.Touched, cmp.Compare(a.Causes[0], b.Causes[0]))
+	})
 	return report
 }
 
@@ -142,7 +151,9 @@ func (d *damage) eachOf(cause int, do func(size int, members uint, all []hit)) {
 	}
 }
 
-// worst returns the worst that one cause does, and that two do.
+func isClient(cause string) bool { return strings.HasPrefix(cause, ClientKey+"=") }
+
+// worst returns the worst that one cause does, and that two do. It leaves out the clients, which hold no share.
 func (d *damage) worst(causes []string) (one, two Failure) {
 	fanout.Cores(len(causes), func(a int) {
 		alone := Failure{Causes: causes[a : a+1 : a+1]}
@@ -150,9 +161,13 @@ func (d *damage) worst(causes []string) (one, two Failure) {
 		d.alone[a] = alone
 	})
 	pairs := make([]Failure, len(causes))
-	fanout.Cores(len(causes), func(a int) { pairs[a] = d.worstWith(a, causes) })
+	fanout.Cores(len(causes), func(a int) {
+		if !isClient(causes[a]) {
+			pairs[a] = d.worstWith(a, causes)
+		}
+	})
 	for a := range causes {
-		if d.alone[a].worseThan(one) {
+		if d.alone[a].worseThan(one) && !isClient(causes[a]) {
 			one = d.alone[a]
 		}
 		if pairs[a].worseThan(two) {
@@ -175,7 +190,7 @@ func (d *damage) worstWith(a int, causes []string) (worst Failure) {
 		}
 	})
 	for b := a + 1; b < len(causes); b++ {
-		if both := d.alone[a].plus(d.alone[b]).plus(overlap[b]); both.worseThan(worst) {
+		if both := d.alone[a].plus(d.alone[b]).plus(overlap[b]); both.worseThan(worst) && !isClient(causes[b]) {
 			worst = both
 			worst.Causes = []string{causes[a], causes[b]}
 		}
@@ -208,6 +223,10 @@ func (r Assessment) String() string {
 		fmt.Fprintf(&b, "\nOf %d validators on %d operators:\n", r.Validators, len(r.Load))
 		fmt.Fprintf(&b, "  the worst single failure is %v\n  the worst double failure is %v\n", r.One, r.Two)
 	}
+	for _, outage := range r.Clients {
+		fmt.Fprintf(&b, "  an outage of %s would stop %d, and in %d a threshold follows that client\n",
+			strings.TrimPrefix(outage.Causes[0], ClientKey+"="), outage.Stopped, outage.Exposed)
+	}
 	if r.Validators > 0 && r.Colours != nil {
 		fmt.Fprintf(&b, "  %v\n", r.Colours)
 	}
@@ -215,7 +234,11 @@ func (r Assessment) String() string {
 		fmt.Fprintf(&b, "  %v\n", shared)
 	}
 	for _, key := range slices.Sorted(maps.Keys(r.Unlabelled)) {
-		fmt.Fprintf(&b, "  %d operators give no %s, and are taken to share it with nobody\n", r.Unlabelled[key], key)
+		lack := "give no " + key + ", and are taken to share it with nobody"
+		if key == ClientKey {
+			lack = "have nodes of several clients, or have named none, and are taken to outlast any one's outage"
+		}
+		fmt.Fprintf(&b, "  %d operators %s\n", r.Unlabelled[key], lack)
 	}
 	return b.String()
 }

@@ -283,7 +283,7 @@ func (r *roster) flaws(members []int) (count int) {
 			count++
 		}
 		for _, l := range r.has[m] {
-			if r.sharing(members, l) > 2*cluster.Tolerated(len(members)) {
+			if r.labels[l].key != ClientKey && r.sharing(members, l) > 2*cluster.Tolerated(len(members)) {
 				count++
 			}
 		}

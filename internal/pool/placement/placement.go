@@ -26,7 +26,8 @@ type Operator struct {
 	Labels   map[string]string  `json:"labels"` // the hard ones
 	Soft     map[string]string  `json:"soft"`   // the other labels
 	Colour   Colour             `json:"colour,omitempty"`
-	Failing  bool               `json:"-"` // it is the first to lose its seat when a committee shrinks
+	Client   string             `json:"beacon_client,omitempty"` // the one whose outage would stop it, if it has said
+	Failing  bool               `json:"-"`                       // it is the first to lose its seat when a committee shrinks
 
 	// While ChooseCommittees runs: how many seats it has given this operator, and how many are its part of the request.
 	gained, quota int

@@ -148,6 +148,7 @@ func (b *balancer) limits(size int) []*roster {
 	for key, slack := range b.slack {
 		underThreshold.slack[key] = max(slack, cluster.Tolerated(size))
 	}
+	underThreshold.slack[ClientKey] = size // a client holds no share
 	uncoloured := underThreshold
 	uncoloured.colours = nil
 	return []*roster{b.roster, &underThreshold, &uncoloured, &hardOnly}

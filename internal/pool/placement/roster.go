@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -50,7 +51,11 @@ func newRoster(ops []Operator) *roster {
 	r := &roster{ops: ops, has: make([][]int, len(ops)), slack: map[string]int{}}
 	numbers := map[label]int{}
 	for i, o := range ops {
-		for _, l := range o.allLabels() {
+		labels := o.allLabels()
+		if o.Client != "" {
+			labels, r.slack[ClientKey] = append(labels, label{ClientKey, o.Client}), 0
+		}
+		for _, l := range labels {
 			if _, known := numbers[l]; !known {
 				numbers[l] = len(r.labels)
 				r.labels = append(r.labels, l)
@@ -212,9 +217,12 @@ func (r *roster) usableSeats(key string, sizes []int) (usable int, plenty []stri
 	for _, size := range sizes {
 		mostForAValue += r.mostSharing(key, size)
 	}
-	offered := map[string]int{}
+	offered, mostLoad := map[string]int{}, math.MaxInt
+	if key == ClientKey {
+		mostLoad = r.mostLoadForAClient(sum(sizes))
+	}
 	for o := range r.ops {
-		seats := min(r.ops[o].freeSeats(), len(sizes))
+		seats := min(r.ops[o].freeSeats(), len(sizes), max(0, mostLoad-r.ops[o].Seats))
 		usable += seats
 		if value, ok := r.value(o, key); ok {
 			offered[value] += seats

@@ -14,18 +14,41 @@ func (r *roster) isSoft(key string) bool {
 	return soft
 }
 
-func (r *roster) softKeys() []string { return slices.Sorted(maps.Keys(r.slack)) }
+// ClientKey is that of an operator's beacon client, which counts as the last of the soft labels. No label has a space.
+const ClientKey = "beacon client"
+
+// softKeys returns the most important first.
+func (r *roster) softKeys() []string {
+	keys := slices.Sorted(maps.Keys(r.slack))
+	if at := slices.Index(keys, ClientKey); at >= 0 {
+		keys = append(slices.Delete(keys, at, at+1), ClientKey)
+	}
+	return keys
+}
+
+// mostLoadForAClient is twice the mean load, once some more seats are given. No operator gets more for its client's sake.
+// Otherwise the only one with a rare client, or one that lies about its client, would sit in every committee.
+func (r *roster) mostLoadForAClient(more int) int {
+	serving := 0
+	for _, o := range r.ops {
+		if more += o.Seats; o.Seats > 0 || o.Capacity > 0 {
+			serving++
+		}
+	}
+	return 2*more/max(serving, 1) + 1
+}
 
 // loosenToFit gives each soft label the least slack with which, by counting alone, the committees can be seated.
 func (r *roster) loosenToFit(sizes []int) {
 	requests := [][]int{sizes}
+	largest := 0
 	for _, size := range slices.Compact(slices.Sorted(slices.Values(sizes))) {
-		requests = append(requests, []int{size})
+		requests, largest = append(requests, []int{size}), size
 	}
 	for _, key := range r.softKeys() {
 		for _, request := range requests {
 			free, _ := r.usableSeats("", request)
-			for {
+			for r.slack[key] < largest {
 				usable, _ := r.usableSeats(key, request)
 				if usable >= min(sum(request), free) {
 					break
@@ -36,11 +59,13 @@ func (r *roster) loosenToFit(sizes []int) {
 	}
 }
 
-// loosenAll gives every soft label more slack. It returns false if none of them limits a committee any more.
+// loosenAll gives the clients more slack, or else every soft label. It returns false if none limits a committee any more.
 func (r *roster) loosenAll(sizes []int) (loosened bool) {
-	for _, key := range r.softKeys() {
+	for _, key := range slices.Backward(r.softKeys()) {
 		if slices.ContainsFunc(sizes, func(size int) bool { return r.mostSharing(key, size) < size }) {
-			r.slack[key]++
+			if r.slack[key]++; key == ClientKey {
+				return true
+			}
 			loosened = true
 		}
 	}
@@ -62,6 +87,10 @@ func (r *roster) completeThinly(members []int, size int, candidates []int, rng *
 		return nil
 	}
 	for _, key := range r.softKeys() {
+		if key == ClientKey {
+			most := r.mostLoadForAClient(0)
+			candidates = slices.DeleteFunc(slices.Clone(candidates), func(o int) bool { return r.ops[o].Seats >= most && !slices.Contains(best, o) })
+		}
 		for slack := range size + 1 {
 			r.slack[key] = slack
 			steps := searchSteps

@@ -45,6 +45,8 @@ type Pool struct {
 	Unread bool
 	// IzarKeys has the leanXMSS keys that the folder knows of. The members refuse a bad move of any other.
 	IzarKeys map[tbls.PublicKey]*izarkey.Certificate
+	// Clients has the beacon clients that the operators have named to this command.
+	Clients map[cluster.OperatorID]string
 	// Uncoloured hears why the last choice of new committees does not keep to the colours, or nil. It may be nil.
 	Uncoloured func(why error)
 }
@@ -160,7 +162,7 @@ func (p Pool) CandidatesIn(committees [][]cluster.OperatorID) (operators []place
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.Operators)) {
 		record := p.Operators[id]
-		operator := placement.Operator{ID: id, Name: record.Name, Seats: seats[id], Failing: p.isFailing(id)}
+		operator := placement.Operator{ID: id, Name: record.Name, Seats: seats[id], Failing: p.isFailing(id), Client: p.Clients[id]}
 		operator.Labels, operator.Soft = p.Log.Placement.Labels(record)
 		if p.Unread {
 			operator.Labels = p.withLoggedLabels(id, operator.Labels)

@@ -1,6 +1,8 @@
 package survey
 
 import (
+	"strings"
+
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -11,7 +13,7 @@ import (
 
 // The keys of the causes that operators report. No label has a space in its key.
 const (
-	clientCause          = "beacon client"
+	clientCause          = placement.ClientKey
 	hostCause            = "hosted node"
 	executionClientCause = "execution client"
 	executionHostCause   = "hosted execution node"
@@ -45,6 +47,31 @@ func SharedCauses(conns *calls.Conns, operators []placement.Operator, committees
 	}
 	shared.Causes = placement.SharedCauses(causes, committees)
 	return shared
+}
+
+// Clients asks some operators about their beacon nodes. It returns the client of each that names just one, and so would
+// stop with it. A node that has not said is no proof of another client.
+func Clients(conns *calls.Conns, operators []cluster.OperatorID) map[cluster.OperatorID]string {
+	clients := map[cluster.OperatorID]string{}
+	for id, nodes := range calls.AskEach(conns, keyapi.ListNodes, operators, keyapi.None{}) {
+		if client := onlyClient(nodes); client != "" {
+			clients[id] = client
+		}
+	}
+	return clients
+}
+
+func onlyClient(nodes []keyapi.BeaconNode) (client string) {
+	for _, node := range nodes[:min(len(nodes), keyapi.MostNodes)] {
+		switch {
+		case node.Execution || !isPlain(node.Client):
+		case client != "" && client != strings.ToLower(node.Client):
+			return ""
+		default:
+			client = strings.ToLower(node.Client)
+		}
+	}
+	return client
 }
 
 func appendCause(causes []string, key, value string) []string {
