@@ -17,12 +17,17 @@ type tower struct {
 	scratch [10]fp2
 }
 
-type miller struct {
-	tower
+// pairs has a point of each group in each lane, on its way through a Miller loop.
+type pairs struct {
 	point     point
 	line      line
 	minusX, y fp
-	products  [Checks]fp2
+}
+
+type miller struct {
+	tower
+	pairs
+	products [Checks]fp2
 }
 
 var millers = sync.Pool{New: func() any { return new(miller) }}
@@ -141,9 +146,16 @@ func PowerZ(out, base *Fp12) {
 	f.unload12(out)
 }
 
+func (m *pairs) begin(p func(lane int) *G1, q func(lane int) *G2) {
+	m.point.beginAt(q)
+	m.y.load(func(lane int) *Fp { return &p(lane).Y })
+	m.minusX.load(func(lane int) *Fp { return &p(lane).X })
+	mix(&m.minusX, -1, &m.minusX, 0, &m.minusX, 2)
+}
+
 // chord gives the line through the point and its addend.
-func (m *miller) chord() {
-	p, q, l, minusY := &m.point, &m.point.addend, &m.line, &m.scratch[0]
+func (m *pairs) chord() {
+	p, q, l, minusY := &m.point, &m.point.addend, &m.line, &m.point.scratch[0]
 	l.ofX.mul(&q.y, &p.z)
 	l.ofY.mul(&q.x, &p.z)
 	l.ofX.mix(1, &p.y, -1, &l.ofX, 2)
@@ -152,13 +164,19 @@ func (m *miller) chord() {
 	l.constant.mul(&l.ofX, &q.x, &l.ofY, minusY)
 }
 
-// timesLines multiplies each product by the values of its two lines.
-func (m *miller) timesLines(products []fp2) {
+// evaluate puts the point of G1 into the line.
+func (m *pairs) evaluate() {
 	l := &m.line
 	mul(&l.ofX.re, &l.ofX.re, &m.minusX)
 	mul(&l.ofX.im, &l.ofX.im, &m.minusX)
 	mul(&l.ofY.re, &l.ofY.re, &m.y)
 	mul(&l.ofY.im, &l.ofY.im, &m.y)
+}
+
+// timesLines multiplies each product by the values of its two lines.
+func (m *miller) timesLines(products []fp2) {
+	m.evaluate()
+	l := &m.line
 	for k := range products {
 		for lane := k; lane < Lanes; lane += Checks {
 			m.terms[0].spread(&l.constant, lane)
@@ -181,10 +199,7 @@ func Miller(out *[Checks]Fp12, timesZ *[Lanes]Jacobian, generator *G1, digest *G
 		ps[k], qs[k] = generator, &s.Signature
 		ps[Checks+k], qs[Checks+k] = &s.Key, digest
 	}
-	m.point.beginAt(func(lane int) *G2 { return qs[lane] })
-	m.y.load(func(lane int) *Fp { return &ps[lane].Y })
-	m.minusX.load(func(lane int) *Fp { return &ps[lane].X })
-	mix(&m.minusX, -1, &m.minusX, 0, &m.minusX, 2)
+	m.begin(func(lane int) *G1 { return ps[lane] }, func(lane int) *G2 { return qs[lane] })
 
 	products := m.products[:len(signed)]
 	for k := range products {

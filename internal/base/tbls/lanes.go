@@ -25,6 +25,8 @@ const SignedAtOnce = ifma.Lanes
 // The build fails unless the types that view converts are of one size, and the two combs of one shape.
 var (
 	_ [unsafe.Sizeof(ifma.Signed{})]byte         = [unsafe.Sizeof(Candidate{})]byte{}
+	_ [unsafe.Sizeof(ifma.G1{})]byte             = [unsafe.Sizeof(blst.P1Affine{})]byte{}
+	_ [unsafe.Sizeof(ifma.G2{})]byte             = [unsafe.Sizeof(blst.P2Affine{})]byte{}
 	_ [unsafe.Sizeof(ifma.Jacobian{})]byte       = [unsafe.Sizeof(blst.P2{})]byte{}
 	_ [unsafe.Sizeof(ifma.Fp12{})]byte           = [unsafe.Sizeof(blst.Fp12{})]byte{}
 	_ [ifma.Parts][ifma.Teeth][ifma.Spacing]byte = [C.PARTS][C.TEETH][C.SPACING]byte{}
@@ -124,7 +126,6 @@ func checkInLanes(valid []bool, d *Digest, candidates []Candidate) {
 func endsInOne(f *blst.Fp12) bool {
 	room := new([3]blst.Fp12)
 	a, b, c := &room[0], &room[1], &room[2]
-	conjugate := func(x *blst.Fp12) *blst.Fp12 { C.blst_fp12_conjugate(unsafe.Pointer(x)); return x }
 	toZ := func(out, x *blst.Fp12) *blst.Fp12 {
 		ifma.PowerZ(view[ifma.Fp12](out), view[ifma.Fp12](x))
 		return conjugate(out)
@@ -151,4 +152,29 @@ func endsInOne(f *blst.Fp12) bool {
 	}
 	*b = blst.Fp12One()
 	return a.Equals(b)
+}
+
+// millerLoops multiplies the Miller loops of up to pairsAtOnce pairs. The lanes take as many as fill them.
+func millerLoops(keys []blst.P1Affine, digests []blst.P2Affine) *blst.Fp12 {
+	count := len(keys) / ifma.Lanes * ifma.Lanes
+	if !hasLanes || count == 0 {
+		return blst.Fp12MillerLoopN(digests, keys)
+	}
+	var factors [ifma.Lanes]blst.Fp12
+	ifma.MillerProduct(view[[ifma.Lanes]ifma.Fp12](&factors),
+		unsafe.Slice(view[ifma.G1](&keys[0]), count), unsafe.Slice(view[ifma.G2](&digests[0]), count))
+	product := &factors[0]
+	for lane := 1; lane < ifma.Lanes; lane++ {
+		product.MulAssign(&factors[lane])
+	}
+	conjugate(product)
+	if count < len(keys) {
+		product.MulAssign(blst.Fp12MillerLoopN(digests[count:], keys[count:]))
+	}
+	return product
+}
+
+func conjugate(x *blst.Fp12) *blst.Fp12 {
+	C.blst_fp12_conjugate(unsafe.Pointer(x))
+	return x
 }

@@ -8,27 +8,29 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
+	"github.com/splitkey/splitkey/internal/base/ifma"
 )
 
 // This file checks many keys at once, each with a message of its own.
 
-// pairsAtOnce is how many pairings share the squarings of one Miller loop.
-const pairsAtOnce = 16
+// pairsAtOnce is the most pairings that share the squarings of one Miller loop. They are fewer if a core would be idle.
+const pairsAtOnce = ifma.Rounds * ifma.Lanes
 
 // millerProduct multiplies the Miller loops of some pairs. It returns nil if pair gives nil for a key.
 func millerProduct(cores, count int, pair func(i int) (*blst.P1Affine, *Digest)) *blst.Fp12 {
-	parts := make([]*blst.Fp12, (count+pairsAtOnce-1)/pairsAtOnce)
+	size := min(pairsAtOnce, ifma.Lanes*max(1, count/ifma.Lanes/max(1, cores)))
+	parts := make([]*blst.Fp12, (count+size-1)/size)
 	fanout.Over(cores, len(parts), func(part int) {
 		var keys []blst.P1Affine
 		var digests []blst.P2Affine
-		for i := part * pairsAtOnce; i < min(count, (part+1)*pairsAtOnce); i++ {
+		for i := part * size; i < min(count, (part+1)*size); i++ {
 			key, digest := pair(i)
 			if key == nil {
 				return
 			}
 			keys, digests = append(keys, *key), append(digests, digest.point)
 		}
-		parts[part] = blst.Fp12MillerLoopN(digests, keys)
+		parts[part] = millerLoops(keys, digests)
 	})
 	if count == 0 || slices.Contains(parts, nil) {
 		return nil
