@@ -25,13 +25,14 @@ func TestEachControlBreaksAProperty(t *testing.T) {
 		"a mark counts in a committee that it does not name": {controls{markServesAll: true}, "agreement"},
 		"a mark binds its sender in every committee":         {controls{markBindsAll: true}, "lands"},
 		"another committee's sightings are a proof":          {controls{strangersProve: true}, "validated"},
-		"2f marks decide":                             {controls{fewerMarks: true}, "agreement"},
-		"the instance forgets the mark":               {controls{joinForgetsMark: true}, "agreement"},
-		"the instance forgets the vote":               {controls{joinForgetsVote: true}, "lands"},
-		"the instance forgets the decision":           {controls{joinForgetsDecision: true}, "agreement"},
-		"a member votes again after a restart":        {controls{restartVotes: true}, "agreement"},
-		"a member of v0.3.1 gets the shared frame":    {controls{earlierGetsSharedFrame: true}, "lands"},
-		"a member that has decided joins no instance": {controls{deciderStaysOut: true}, "lands"},
+		"2f sightings need no check":                         {controls{fewerUnchecked: true}, "lands"},
+		"2f marks decide":                                    {controls{fewerMarks: true}, "agreement"},
+		"the instance forgets the mark":                      {controls{joinForgetsMark: true}, "agreement"},
+		"the instance forgets the vote":                      {controls{joinForgetsVote: true}, "lands"},
+		"the instance forgets the decision":                  {controls{joinForgetsDecision: true}, "agreement"},
+		"a member votes again after a restart":               {controls{restartVotes: true}, "agreement"},
+		"a member of v0.3.1 gets the shared frame":           {controls{earlierGetsSharedFrame: true}, "lands"},
+		"a member that has decided joins no instance":        {controls{deciderStaysOut: true}, "lands"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			states, broken, _ := world{earlier: one(c.earlierGetsSharedFrame), controls: c.controls}.search(c.breaks)

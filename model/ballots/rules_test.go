@@ -29,6 +29,7 @@ type memory struct {
 type said struct {
 	first, committed, later [olderHead + 1]bool
 	sighted, marked, waived bool
+	bare                    bool // it has marked with no check of a sighting, and so sent no proof
 	packed                  bool // a first vote of its has gone to every member in a shared frame
 	markedElsewhere         bool // and a reader counts that mark here. The other committee can always give it a proof
 }
@@ -51,9 +52,9 @@ type world struct {
 
 // controls weaken one rule each.
 type controls struct {
-	markServesAll, markBindsAll, strangersProve, fewerMarks bool
-	joinForgetsMark, joinForgetsVote, joinForgetsDecision   bool
-	restartVotes, earlierGetsSharedFrame, deciderStaysOut   bool
+	markServesAll, markBindsAll, strangersProve, fewerMarks, fewerUnchecked bool
+	joinForgetsMark, joinForgetsVote, joinForgetsDecision                   bool
+	restartVotes, earlierGetsSharedFrame, deciderStaysOut                   bool
 }
 
 func (s *state) count(matches func(said) bool) (n int) {
@@ -112,6 +113,8 @@ func (w world) steps(s *state, i int, next func(state)) {
 	}
 	step(m.first == none, func(m *member) { cast(m, block); m.said.sighted = true })
 	step(m.first != olderHead && !m.left && w.hasProof(s), mark)
+	sighted := s.count(func(o said) bool { return o.sighted })
+	step(!m.joined && !m.marked && sighted+f >= quorum-one(w.fewerUnchecked), func(m *member) { mark(m); m.said.bare = true })
 	step(true, func(m *member) { // it marks in its other committee, and the frame comes here too
 		m.said.markedElsewhere = w.markServesAll
 		if w.markBindsAll && m.first != olderHead && !m.left {
@@ -167,7 +170,7 @@ func (w world) settle(s *state) {
 
 func (m member) key() int {
 	key := int(m.first)<<4 | int(m.prepared)<<2 | int(m.later)
-	for _, bit := range [...]bool{m.marked, m.decided, m.joined, m.left, m.hasRestart, m.said.sighted, m.said.marked, m.said.waived} {
+	for _, bit := range [...]bool{m.marked, m.decided, m.joined, m.left, m.hasRestart, m.said.sighted, m.said.marked, m.said.waived, m.said.bare} {
 		key = key<<1 | one(bit)
 	}
 	return key
@@ -181,6 +184,9 @@ func (w world) lands(s *state) bool {
 	for i, m := range s.members {
 		if m.said.packed && w.earlier > one(w.isEarlier(i)) {
 			return false
+		}
+		if m.said.bare && s.count(func(o said) bool { return o.sighted }) <= f {
+			return false // the liar's sighting was false
 		}
 		out += one(!m.joined && !w.mayJoin(m))
 		deciders += one(m.decided && m.joined)

@@ -107,11 +107,15 @@ func (a *Agreement) Offer(own duty.Value) {
 func (a *Agreement) Deliver(from cluster.OperatorID, m qbft.Message) (sound bool) {
 	out, err := a.Consensus.Receive(a.memberOf(from), m)
 	if err != nil {
-		a.Counters.BadVotes++
-		a.Catch(from, a.Committee.Validators[0])
+		a.blame(from)
 	}
 	a.Relay(out)
 	return err == nil
+}
+
+func (a *Agreement) blame(cheat cluster.OperatorID) {
+	a.Counters.BadVotes++
+	a.Catch(cheat, a.Committee.Validators[0])
 }
 
 // Rejudge has every value judged again.

@@ -22,6 +22,7 @@ func (v *HeadVote) onBallot() bool {
 
 func (v *HeadVote) leaveBallot() {
 	v.Counters.Instances++
+	v.prove()
 	v.Voters = Voters(v.cluster, v.ID)
 	v.Consensus = v.ballot.Continue(v.Voters, v.identity, v, v)
 	v.startTimer(nil)
@@ -36,7 +37,7 @@ func (v *HeadVote) leaveBallot() {
 // took ends a step of the ballot, and reports whether the ballot has taken it.
 func (v *HeadVote) took(cast, fits bool) bool {
 	if cast {
-		v.mailer.post(v)
+		v.Mailer.post(v)
 	}
 	if !fits {
 		v.leaveBallot()
@@ -63,6 +64,7 @@ func (v *HeadVote) Offer(own duty.Value) {
 		v.leaderless.Offer(own)
 	}
 	v.own = own
+	v.notePrompt(v.Self)
 }
 
 // Receive implements Rules.
@@ -70,16 +72,37 @@ func (v *HeadVote) Receive(from cluster.OperatorID, m qbft.Message, _ time.Time)
 	if !v.onBallot() || !v.took(v.ballot.Receive(v.memberOf(from), m)) {
 		v.Deliver(from, m)
 	}
+	v.notePrompt(from)
 }
 
 // Resume implements Rules.
 func (v *HeadVote) Resume() {
 	if !v.onBallot() {
 		v.leaderless.Resume()
-	} else if v.ballot.Decision() == nil {
+		return
+	}
+	if v.ballot.Provable() && !v.awaitsSightings() {
+		v.prove()
+		v.took(v.ballot.Mark(), true)
+	}
+	if v.ballot.Decision() == nil {
 		v.WakeAt(v.timelyUntil())
 	}
 }
+
+// provenVote returns the ballot's vote for a member that takes no mark without its proof.
+func (v *HeadVote) provenVote() qbft.Message {
+	if !v.unsent.Bare {
+		return v.unsent
+	}
+	v.prove()
+	vote := v.ballot.Vote()
+	vote.Marked, vote.Bare = !vote.Bare, false // it is still bare only beside more than f liars
+	return vote
+}
+
+// AtRest reports whether the ballot still has the vote, and Resume would do nothing.
+func (v *HeadVote) AtRest() bool { return v.Consensus == nil && !v.ballot.Provable() }
 
 // KeepTime implements Rules.
 func (v *HeadVote) KeepTime() {

@@ -3,6 +3,7 @@ package agreement
 import (
 	"bytes"
 	"crypto/ed25519"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/heads"
@@ -20,23 +21,31 @@ import (
 // of f+1 honest members. Only with three heads or more can none have, and the leader then falls back on a common vote.
 // In an epoch's first slot there is none, and the fallback is the middle one of the heads: see Behind.
 
+// Slotwide is what all of a slot's HeadVotes share.
+type Slotwide struct {
+	Heads     *heads.Log
+	Sightings Sightings
+	Mailer    *Mailer
+	Tardy     Tardy
+}
+
 // HeadVote is the consensus on an attestation or a sync message. Its Consensus is nil while the ballot will do.
 type HeadVote struct {
 	leaderless
-	heads    *heads.Log
+	Slotwide
 	cluster  *cluster.Cluster
 	identity ed25519.PrivateKey
-	known    Sightings
 
-	ballot qbft.Ballot
-	own    duty.Value // what was offered, or nil
-	mailer *Mailer
-	unsent qbft.Message // the ballot's vote, while the mailer has it
+	ballot   qbft.Ballot
+	own      duty.Value   // what was offered, or nil
+	provable time.Time    // when the ballot first had f+1 sightings, or zero
+	waits    bool         // from then on, for a quorum's
+	unsent   qbft.Message // the ballot's vote, while the mailer has it
 }
 
 // NewHeadVote joins that consensus. It decides on marks where it can.
-func NewHeadVote(terms Terms, log *heads.Log, known Sightings, mailer *Mailer) *HeadVote {
-	v := &HeadVote{heads: log, cluster: terms.Cluster, identity: terms.Identity, known: known, mailer: mailer}
+func NewHeadVote(terms Terms, shared Slotwide) *HeadVote {
+	v := &HeadVote{Slotwide: shared, cluster: terms.Cluster, identity: terms.Identity}
 	v.accept(terms)
 	v.ballot = qbft.NewBallot(len(v.Committee.Members), v.memberOf(v.Self), v)
 	return v
@@ -60,7 +69,7 @@ func (v *HeadVote) Verdict(encoded []byte) qbft.Verdict {
 // A sync message has no target to fall back on, so this is how nodes with no head in common agree.
 func (v *HeadVote) namesEarlierHead(value duty.Value) bool {
 	message, ok := value.(duty.SyncMessage)
-	return ok && v.heads.HasHad(message.Head)
+	return ok && v.Heads.HasHad(message.Head)
 }
 
 // Choose implements qbft.Judge. It picks the newest head that the reports prove.
@@ -93,7 +102,7 @@ func (v *HeadVote) Choose(own []byte, candidates []qbft.Candidate) []byte {
 func (v *HeadVote) commonVote(candidates []qbft.Candidate) []byte {
 	common := v.View.CommonVote()
 	head, _ := duty.HeadOf(common)
-	if v.heads.Age(head, v.ID.Slot) > 0 {
+	if v.Heads.Age(head, v.ID.Slot) > 0 {
 		return common.Bytes()
 	}
 	earlier := v.newest(candidates, func(c qbft.Candidate) bool {
@@ -123,7 +132,7 @@ func (v *HeadVote) Behind(fallback []byte) (votes []qbft.Digest) {
 	if vote.Index == 1 || !v.View.MayHaveEarlierPayload(vote.Head) {
 		add(vote.Head, 1)
 	}
-	for _, older := range v.heads.OlderThan(vote.Head) {
+	for _, older := range v.Heads.OlderThan(vote.Head) {
 		add(older, 0)
 		add(older, 1)
 	}
@@ -139,7 +148,7 @@ func (v *HeadVote) newest(candidates []qbft.Candidate, wanted func(qbft.Candidat
 			continue
 		}
 		head, _ := duty.HeadOf(value)
-		age := 2*v.heads.Age(head, v.ID.Slot) + lacksPayload(value)
+		age := 2*v.Heads.Age(head, v.ID.Slot) + lacksPayload(value)
 		if best == nil || age < bestAge || age == bestAge && c.Proven {
 			best = &c
 			bestAge = age

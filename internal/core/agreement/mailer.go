@@ -38,6 +38,9 @@ func (m *Mailer) post(v *HeadVote) {
 	v.unsent = v.ballot.Vote()
 }
 
+// Pending counts the votes that have yet to leave.
+func (m *Mailer) Pending() int { return len(m.cast) }
+
 // Flush sends the votes. It ends every step.
 func (m *Mailer) Flush() {
 	if len(m.cast) == 0 {
@@ -70,7 +73,7 @@ func (m *Mailer) letterTo(peer cluster.OperatorID) *letter {
 // address adds a vote to the letter for the member at a place.
 func (m *Mailer) address(l *letter, v *HeadVote, place int) {
 	if !l.knows {
-		m.step.Send(l.to, &wire.Consensus{Instance: v.ID, Message: v.unsent, Delays: v.Meters.Delays()})
+		m.step.Send(l.to, &wire.Consensus{Instance: v.ID, Message: v.provenVote(), Delays: v.Meters.Delays()})
 		return
 	}
 	if len(l.Votes.Votes) == wire.MaxVotes || l.Slot != v.ID.Slot || l.Kind != v.ID.Kind || !bytes.Equal(l.Value, v.unsent.Value) {

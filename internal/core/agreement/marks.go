@@ -25,26 +25,26 @@ type sightingKey struct {
 // Sight implements qbft.Marker.
 func (v *HeadVote) Sight(d qbft.Digest, encoded []byte) (_ qbft.Sighting, made bool) {
 	head, _ := duty.HeadOf(v.ValueOf(encoded))
-	if v.heads.Age(head, v.ID.Slot) > 0 {
+	if v.Heads.Age(head, v.ID.Slot) > 0 {
 		return qbft.Sighting{}, false
 	}
 	key := sightingKey{v.Self, v.ID.Kind, d}
-	if _, signed := v.known[key]; !signed {
-		v.known[key] = [ed25519.SignatureSize]byte(ed25519.Sign(v.identity, wire.Sighted(v.cluster.Network, v.ID.Kind, d)))
+	if _, signed := v.Sightings[key]; !signed {
+		v.Sightings[key] = [ed25519.SignatureSize]byte(ed25519.Sign(v.identity, wire.Sighted(v.cluster.Network, v.ID.Kind, d)))
 	}
-	return qbft.Sighting{Signer: v.memberOf(v.Self), Signature: v.known[key]}, true
+	return qbft.Sighting{Signer: v.memberOf(v.Self), Signature: v.Sightings[key]}, true
 }
 
 // Genuine implements qbft.Marker.
 func (v *HeadVote) Genuine(d qbft.Digest, s qbft.Sighting) bool {
 	key := sightingKey{v.Committee.Members[s.Signer], v.ID.Kind, d}
-	if signature, checked := v.known[key]; checked && signature == s.Signature {
+	if signature, checked := v.Sightings[key]; checked && signature == s.Signature {
 		return true
 	}
 	if !ed25519.Verify(v.cluster.Operator(key.signer).Identity, wire.Sighted(v.cluster.Network, v.ID.Kind, d), s.Signature[:]) {
 		return false
 	}
-	v.known[key] = s.Signature
+	v.Sightings[key] = s.Signature
 	return true
 }
 

@@ -41,11 +41,13 @@ func TestAPeerGetsOneFrameForTheVotesOfAllCommitteesAndNoneNeedsAnInstance(t *te
 		if _, plain := f.(*wire.Consensus); plain {
 			t.Errorf("member %d sent %+v", from, f)
 		} else if shared, ok := f.(*wire.Votes); ok && from == 1 && to == 2 {
-			frames, votes = frames+1, votes+len(shared.Votes)
+			if frames, votes = frames+1, votes+len(shared.Votes); frames == 1 && votes != 3 {
+				t.Errorf("the first frame has %d sightings", votes)
+			}
 		}
 	}
 	n.runTo(s+1, -step)
-	if frames != 2 || votes != 6 || n.instances() != before {
+	if frames > 3 || votes != 6 || n.instances() != before {
 		t.Errorf("%d frames had %d votes, with %d instances", frames, votes, n.instances()-before)
 	}
 	n.expectSigned(map[duty.ValidatorIndex]duty.Root{0: blockOf(s), 1: blockOf(s), 2: blockOf(s)}, s)
@@ -110,4 +112,24 @@ func (n *network) expectSigned(heads map[duty.ValidatorIndex]duty.Root, s duty.S
 type turn struct {
 	slot      duty.Slot
 	validator duty.ValidatorIndex
+}
+
+// In each slot one member is dead, and one node lags. That leaves too few sightings to mark without a check.
+func TestANearCommitteeWaitsOnceForSightingsThatDoNotCome(t *testing.T) {
+	t.Parallel()
+	const s = firstSlot + 2
+	n := newChainNetwork(t, 4)
+	bare := false
+	n.watch = func(_, _ cluster.OperatorID, f wire.Frame) {
+		if shared, ok := f.(*wire.Votes); ok {
+			bare = bare || shared.Votes[0].Marked && len(shared.Votes[0].Sightings) < 2
+		}
+	}
+	n.runTo(s, -step)
+	n.kill(1)
+	n.members[2].blockLag = lateBy
+	n.runTo(s+3, -step)
+	if !bare || n.landed[s-1] != 0 || n.landed[s] != grace || n.landed[s+1] != 0 || n.landed[s+2] != 0 {
+		t.Errorf("a mark had no proof: %v; the votes landed after %v", bare, n.landed)
+	}
 }

@@ -11,7 +11,7 @@ import (
 // A slot's votes decide within moments of each other. An fsync or a submission costs as much for one as for all.
 // So the first votes wait a moment for the others, and a slot mostly needs one fsync and one submission.
 
-// mostGathered is the most tasks for which that pays. A busier operator's queues make batches by themselves.
+// mostGathered is the most tasks for which that pays. A busier operator always has a vote under way: see Instance.OnBeat.
 const mostGathered = 64
 
 // gathering holds actions that wait for more of their kind.
@@ -22,13 +22,15 @@ type gathering struct {
 
 // gather has a task's action done together with those of the slot's other votes.
 func (s *slot) gather(g *gathering, t *task, action Action) {
-	if !t.ID.Kind.WaitsForHead() || len(s.tasks) > mostGathered {
+	if !t.ID.Kind.WaitsForHead() {
 		s.step.Do(action)
 		return
 	}
-	grace := s.cfg.Chain.Span(duty.Grace)
-	wait := min(grace, t.TimeLeft()/8, instance.YoungGraces*grace-3*t.Span()-s.step.Now.Wall.Sub(t.Began))
-	until := s.step.Now.Wall.Add(wait)
+	until := t.OnBeat(t.Now.Wall)
+	if grace := s.cfg.Chain.Span(duty.Grace); !s.step.Busy {
+		wait := min(grace, t.TimeLeft()/8, instance.YoungGraces*grace-3*t.Span()-s.step.Now.Wall.Sub(t.Began))
+		until = s.step.Now.Wall.Add(wait)
+	}
 	if len(g.actions) == 0 || until.Before(g.until) {
 		g.until = until
 	}
@@ -45,7 +47,7 @@ func (s *slot) release(g *gathering, awaited func(*task) bool) {
 	if len(g.actions) == 0 {
 		return
 	}
-	if !s.step.Reached(g.until) && slices.ContainsFunc(s.tasks, awaited) {
+	if !s.step.Reached(g.until) && (s.step.Busy || slices.ContainsFunc(s.tasks, awaited)) {
 		return
 	}
 	s.step.Actions = append(s.step.Actions, g.actions...)

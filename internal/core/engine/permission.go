@@ -119,7 +119,7 @@ func (g *gate) retryBy(moment time.Time) { g.retryAt = instance.Sooner(g.retryAt
 
 // unmet returns those of some conditions that do not hold for a slot. It changes nothing.
 func (g *gate) unmet(wanted conditions, s duty.Slot) (unmet conditions) {
-	if wanted&clocksAgree != 0 && g.recovery.State().ClockWrong {
+	if wanted&clocksAgree != 0 && g.recovery.ClockWrong() {
 		unmet |= clocksAgree
 	}
 	if wanted&slotOpen != 0 && !g.cfg.Guard.Open(s) {

@@ -34,6 +34,7 @@ func (p plainRules) receive(f taskFrame) (taken bool) {
 
 func (p plainRules) prepare()          { p.signing.Prepare() }
 func (plainRules) reschedule()         {}
+func (plainRules) atRest() bool        { return false }
 func (plainRules) keepStep()           {}
 func (plainRules) conclude()           {}
 func (plainRules) owesNothing() bool   { return false }

@@ -43,7 +43,9 @@ func (e *Engine) route(f taskFrame) {
 	if !taken {
 		e.slot.hold(id, f)
 	}
-	t.advance()
+	if !taken || !t.rules.atRest() {
+		t.advance()
+	}
 }
 
 // routeVotes is where a peer's sighting of the slot's block arrives, with its first votes in all that we share.
@@ -53,6 +55,7 @@ func (e *Engine) routeVotes(from *peer, votes *wire.Votes, sent time.Time) {
 		return
 	}
 	from.meter.CloseLoop(votes.Delay)
+	e.recovery.HearStamp(from.id, sent, votes.Slot)
 	for vote := range votes.Each() {
 		e.route(taskFrame{from, vote, len(vote.Value) + ed25519.SignatureSize*len(vote.Sightings), sent})
 	}

@@ -37,6 +37,7 @@ func (s *slot) schedule() {
 			s.assign(d)
 		}
 	}
+	s.step.Busy = len(s.tasks) > mostGathered
 	for _, t := range s.tasks {
 		t.rules.reschedule()
 	}

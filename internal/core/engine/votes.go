@@ -65,12 +65,20 @@ func (v *voteRules) settle() {
 		if !v.mayJoin(view, opened) {
 			return
 		}
-		v.headVote = agreement.NewHeadVote(v.join(view), v.slot.heads, v.slot.sightings, v.slot.mailer)
+		v.headVote = agreement.NewHeadVote(v.join(view), agreement.Slotwide{
+			Heads: v.slot.heads, Sightings: v.slot.sightings, Mailer: v.slot.mailer, Tardy: v.slot.tardy,
+		})
 		v.consensus = v.headVote
 	}
 	v.consensus.See(view)
 	v.releaseHeld() // before our own vote, which follows f+1 members if we have heard them
 	v.vote(opened)
+}
+
+// atRest is true of most frames: all but the one that lets the ballot decide. Under Izar any frame may bring a leaf.
+func (v *voteRules) atRest() bool {
+	onBallot := v.headVote != nil && v.headVote.AtRest()
+	return onBallot && (v.Message == nil || v.signing.HasBegun()) && !v.Chain.RulesAt(v.ID.Slot).HashBased
 }
 
 func (v *voteRules) Concurs(id cluster.OperatorID) bool { return v.headVote.Concurs(id) }

@@ -87,7 +87,9 @@ func (Probe) IsEvent()      {}
 func (Overslept) IsAction() {}
 
 func (s *slot) probe() {
-	acted := func() int { return len(s.step.Actions) + len(s.signs.actions) + len(s.submits.actions) }
+	acted := func() int {
+		return len(s.step.Actions) + s.mailer.Pending() + len(s.signs.actions) + len(s.submits.actions)
+	}
 	for _, t := range s.tasks {
 		deadline, before := t.Deadline(), acted()
 		if t.advance(); acted() > before && !s.step.IsDue(deadline) {

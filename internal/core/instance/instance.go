@@ -87,6 +87,16 @@ func (in *Instance) Born() time.Time {
 // TimeLeft returns the time until the duty is due.
 func (in *Instance) TimeLeft() time.Duration { return in.Pace.Due.Sub(in.Now.Wall) }
 
+// OnBeat puts a moment off until a busy operator next signs, checks or submits its votes. An fsync, a pairing and a request
+// cost as much for one duty as for dozens, and an operator that keeps up would otherwise make one for every few duties.
+func (in *Instance) OnBeat(moment time.Time) time.Time {
+	beat := in.Chain.Span(duty.Grace) / 2
+	if !in.Busy || !in.ID.Kind.WaitsForHead() || in.Pace.Due.Sub(moment) < 8*beat {
+		return moment
+	}
+	return moment.Add(beat - moment.Sub(in.Pace.Opens)%beat)
+}
+
 // FirstPlace returns the place of an instance's first leader and first collector.
 func FirstPlace(c *cluster.Committee, id wire.Instance) int {
 	return int((uint64(id.Slot) + uint64(c.Seed[0]) + id.Part) % uint64(len(c.Members)))

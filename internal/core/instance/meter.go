@@ -29,8 +29,7 @@ type Meter struct {
 	lastFrame time.Time // when the peer's latest frame came
 }
 
-// Note takes a frame that the peer stamped at sent, and that has come now.
-func (m *Meter) Note(frame wire.Frame, sent, now time.Time) {
+func (m *Meter) note(frame wire.Frame, sent, now time.Time) {
 	m.lastFrame = now
 	if _, isPiece := frame.(*wire.Piece); !isPiece { // a piece's time on the link is mostly that of its bytes
 		m.inward = wire.DelayOf(sent, now)
@@ -133,6 +132,22 @@ func (in *Instance) Span() (trip time.Duration) {
 
 // IsFar reports whether the committee's hops count for more than the work that a wait would save.
 func (in *Instance) IsFar() bool { return in.Span() >= in.Chain.Span(duty.Grace) }
+
+// SeemsNear is the opposite of IsFar, but takes a member that we have never heard to be as far as our peers usually are.
+// An operator with hundreds of peers meets each only now and then.
+func (in *Instance) SeemsNear() bool {
+	unheard := slices.ContainsFunc(in.Meters, func(m *Meter) bool { return m != nil && m.nearest == 0 })
+	return !in.IsFar() && (!unheard || in.nearness > (farGraces-1)*in.Chain.Span(duty.Grace))
+}
+
+// farGraces is where a peer's distance stops counting, so that one with a wrong clock counts for little.
+const farGraces = 4
+
+// Measure takes a frame that a peer stamped at sent, and that has come now.
+func (s *Stepper) Measure(peer *Meter, frame wire.Frame, sent time.Time) {
+	peer.note(frame, sent, s.Now.Wall)
+	s.nearness += (max(0, farGraces*s.Chain.Span(duty.Grace)-peer.distance()) - s.nearness) / 64
+}
 
 // FarTrip returns the round trip to the farthest member, whom a quorum needs if the near ones are the faulty ones.
 // It also differs less between the members than quorumTrip does. Slow liars can only double that.

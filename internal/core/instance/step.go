@@ -65,10 +65,13 @@ type Stepper struct {
 	Now      recovery.Instant
 	Actions  []Action
 	Counters Counters
+	Busy     bool // the operator has so many tasks that it does their costly steps in batches: see Instance.OnBeat
 
 	DoubtUntil duty.Slot                        // before this slot, a peer may not have heard of the shares that we have just taken up
 	liedIn     map[cluster.OperatorID]duty.Slot // when each peer was last caught in a lie
 	Catches    uint64                           // counts those times
+
+	nearness time.Duration // a running mean of how much nearer than farGraces each frame's sender is
 
 	sleepers sleepers
 	made     uint64 // counts the instances

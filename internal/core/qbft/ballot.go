@@ -3,10 +3,14 @@ package qbft
 import (
 	"bytes"
 	"crypto/ed25519"
+	"slices"
 )
 
 // Ballot is a first round that goes as most do: every vote is for one value, and has a sighting or a mark.
 // It casts the votes that an Instance would, and decides as that would, with a few bits for its state.
+//
+// But it checks a sighting's signature only when told to: see Prove. If a quorum has sighted the value, it marks with no
+// check and sends no proof. f+1 of those sightings are honest. So they are a proof that every member gets.
 //
 // It has no other rule. A step that it cannot take changes nothing, and the caller then gives that step to the
 // Instance that Continue returns. model/ballots has the rules.
@@ -15,14 +19,24 @@ type Ballot struct {
 	self    Member
 	witness Witness
 
-	value   []byte // nil until the first vote
-	sighted sighted
+	value     []byte // nil until the first vote
+	sighted   sighted
+	own       []Sighting // ours, if we have made one
+	unchecked []unchecked
+	sighters  memberSet // have sent their own sightings, true or false
+	provers   memberSet // have sent a proof, true or false
+	cheats    memberSet // have sent a sighting that we have found false
+
 	voters  memberSet
 	markers memberSet
 	// committers have sent a Commit. While they are f at most, none needs ours: if marks decide here, f+1 honest
 	// members have marked, so every member that votes for the value marks it too.
 	committers memberSet
-	decided    bool
+}
+
+type unchecked struct {
+	from      Member
+	sightings []Sighting
 }
 
 // Witness is what a ballot's caller knows about values. It must answer as the instance's Judge and Marker would.
@@ -54,8 +68,10 @@ func (b *Ballot) Offer(own []byte) (cast, fits bool) {
 	}
 	b.value, b.sighted.digest = own, d
 	b.sighted.keep(sighting)
+	b.own = b.sighted.sightings[len(b.sighted.sightings)-1:]
+	b.sighters.add(b.self)
 	b.voters.add(b.self)
-	b.settle()
+	b.Mark()
 	return true, true
 }
 
@@ -68,26 +84,36 @@ func (b *Ballot) Receive(from Member, m Message) (cast, fits bool) {
 		return false, b.takeCommit(from, m)
 	}
 	d, fits := b.admits(m.Value)
-	if !fits || m.Type != Prepare || m.Digest != d || len(m.Sightings) == 0 || !sightingsFit(b.members, from, m, true) {
+	if !fits || m.Type != Prepare || m.Digest != d || len(m.Sightings) == 0 && !m.Marked || !sightingsFit(b.members, from, m, true) {
 		return false, false
 	}
 	if b.value == nil && !b.witness.Verdict(m.Value).isValid() {
 		return false, false
 	}
-	sighted := b.sighted
-	sighted.digest = d
-	if !sighted.take(m.Sightings, b.f(), b.witness.Genuine) {
-		return false, false
-	}
 	if b.value == nil {
-		b.value = m.Value
+		b.value, b.sighted.digest = m.Value, d
 	}
-	b.sighted = sighted
+	b.keepUnchecked(from, m.Sightings)
 	b.voters.add(from)
 	if m.Marked {
 		b.markers.add(from)
 	}
-	return b.settle(), true
+	return b.Mark(), true
+}
+
+// keepUnchecked keeps a member's own sighting and its proof, each once.
+func (b *Ballot) keepUnchecked(from Member, sightings []Sighting) {
+	hasOwn := slices.ContainsFunc(sightings, func(s Sighting) bool { return s.Signer == from })
+	isProof := len(sightings) > b.f()
+	if isProof && !b.provers.has(from) || hasOwn && !b.sighters.has(from) {
+		b.unchecked = append(b.unchecked, unchecked{from, sightings})
+	}
+	if hasOwn {
+		b.sighters.add(from)
+	}
+	if isProof {
+		b.provers.add(from)
+	}
 }
 
 // admits returns a value's digest, unless the ballot is about another value.
@@ -108,15 +134,36 @@ func (b *Ballot) takeCommit(from Member, m Message) (fits bool) {
 	return fits
 }
 
-// settle marks once the value has a proof, and decides on a quorum of marks.
-func (b *Ballot) settle() (marked bool) {
-	if marked = !b.markers.has(b.self) && b.sighted.proves(b.f()); marked {
+// HasSighted reports whether a member has sent its own sighting.
+func (b *Ballot) HasSighted(m Member) bool { return b.sighters.has(m) }
+
+// Provable reports whether we have yet to mark, and Prove would let us if the sightings are true.
+func (b *Ballot) Provable() bool {
+	return !b.markers.has(b.self) && ((b.sighters&^b.cheats).size() > b.f() || b.provers&^b.cheats != 0)
+}
+
+// Prove checks sightings until the value has a proof, and returns the members that have sent false ones.
+func (b *Ballot) Prove() (cheats []Member) {
+	for ; len(b.unchecked) > 0 && !b.sighted.proves(b.f()); b.unchecked = b.unchecked[1:] {
+		next := b.unchecked[0]
+		if !b.cheats.has(next.from) && !b.sighted.take(next.sightings, b.f(), b.witness.Genuine) {
+			b.cheats.add(next.from)
+			cheats = append(cheats, next.from)
+		}
+	}
+	return cheats
+}
+
+// Mark marks once the value has a proof, or a quorum has sighted it. Its result is Offer's cast.
+func (b *Ballot) Mark() (marked bool) {
+	if marked = !b.markers.has(b.self) && (b.sighted.proves(b.f()) || b.sighters.size() > 2*b.f()); marked {
 		b.voters.add(b.self)
 		b.markers.add(b.self)
 	}
-	b.decided = b.markers.size() > 2*b.f()
 	return marked
 }
+
+func (b *Ballot) decided() bool { return b.markers.size() > 2*b.f() }
 
 // Rejudge reports whether the value is still valid, now that the judge has learnt something.
 func (b *Ballot) Rejudge() (fits bool) { return b.value == nil || b.witness.Verdict(b.value).isValid() }
@@ -124,9 +171,10 @@ func (b *Ballot) Rejudge() (fits bool) { return b.value == nil || b.witness.Verd
 // Vote returns the vote that we have last cast.
 func (b *Ballot) Vote() Message {
 	m := Message{Type: Prepare, Round: 1, Marked: b.markers.has(b.self), Digest: b.sighted.digest, Value: b.value}
-	m.Sightings = b.sighted.sightings
-	if !m.Marked {
-		m.Sightings = m.Sightings[len(m.Sightings)-1:]
+	if m.Sightings = b.own; b.sighted.proves(b.f()) {
+		m.Sightings = b.sighted.sightings
+	} else {
+		m.Bare = m.Marked
 	}
 	return m
 }
@@ -141,16 +189,17 @@ func (b *Ballot) LastVote() []byte {
 
 // Decision returns the decided value, or nil.
 func (b *Ballot) Decision() []byte {
-	if !b.decided {
+	if !b.decided() {
 		return nil
 	}
 	return b.value
 }
 
 // Concurs reports whether a member has voted for our decision.
-func (b *Ballot) Concurs(m Member) bool { return b.decided && b.voters.has(m) }
+func (b *Ballot) Concurs(m Member) bool { return b.decided() && b.voters.has(m) }
 
-// Continue returns an instance that has heard and said all that the ballot has. The ballot must not be used again.
+// Continue returns an instance that has heard and said all that the ballot has. Call Prove first, and
+// do not use the ballot again.
 func (b *Ballot) Continue(c Committee, key ed25519.PrivateKey, judge Judge, marker Marker) *Instance {
 	i := New(c, b.self, key, judge)
 	i.UseMarks(marker)
@@ -161,11 +210,12 @@ func (b *Ballot) Continue(c Committee, key ed25519.PrivateKey, judge Judge, mark
 	i.learn(d, b.value)
 	i.sighted = []sighted{b.sighted}
 	first.prepares, first.commits = tallyOf(d, b.voters), tallyOf(d, b.committers)
-	i.marks = tallyOf(d, b.markers)
+	i.bareMarks, i.cheats = tallyOf(d, b.markers&^(1<<b.self)), b.cheats
+	i.marks = tallyOf(d, b.markers&(1<<b.self))
 	if b.voters.has(b.self) {
 		first.voted = d
 	}
-	if b.decided {
+	if b.decided() {
 		i.decision, i.decidedIn = b.value, 1
 	}
 	return i

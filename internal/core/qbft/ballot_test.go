@@ -15,6 +15,7 @@ type balloter struct {
 	marker *marker
 	ballot qbft.Ballot
 	input  []byte
+	waits  bool // for a quorum's sightings
 }
 
 func (c *cast) balloter(self qbft.Member) *balloter {
@@ -29,6 +30,7 @@ func (c *cast) balloter(self qbft.Member) *balloter {
 
 func (b *balloter) leaves() *actor {
 	if b.Instance == nil {
+		b.ballot.Prove()
 		b.Instance = b.ballot.Continue(b.cast.Committee, b.cast.secrets[b.self], b.judge, b.marker)
 		b.said = append(b.said, b.Offer(b.input)...)
 	}
@@ -36,6 +38,10 @@ func (b *balloter) leaves() *actor {
 }
 
 func (b *balloter) took(cast, fits bool) bool {
+	if fits && !b.waits && b.ballot.Provable() || cast && !b.waits && b.ballot.Vote().Bare {
+		b.ballot.Prove()
+		cast = b.ballot.Mark() || cast
+	}
 	if cast {
 		b.said = append(b.said, qbft.Outgoing{To: qbft.Everyone, Message: b.ballot.Vote()})
 	}
@@ -90,6 +96,51 @@ func TestAnInstanceKeepsTheMarkAndTheDecisionOfItsBallot(t *testing.T) {
 	decided.hears(c.marks("c", 3)...).says().decides("a") // and it has not waived
 }
 
+func (c *cast) bareMark(from qbft.Member, value string) letter {
+	l := c.sighted(from, value)
+	l.Marked, l.Bare = true, true
+	return l
+}
+
+func falsified(l letter) letter {
+	l.Sightings[0].Signature[0]++
+	return l
+}
+
+func TestABallotMarksWithNoCheckOnlyOnAQuorumsOwnSightings(t *testing.T) {
+	c := newCast(t, 7).leaderless()
+	b := c.balloter(0)
+	b.waits = true
+	b.offers("a").says("PREPARE(1, a)")
+	follower := c.bareMark(4, "a")
+	follower.Sightings = nil
+	b.hears(falsified(c.sighted(1, "a")), falsified(c.sighted(2, "a")), c.sighted(3, "a"), c.sighted(3, "a"), follower).says()
+	if b.hears(c.bareMark(5, "a")); len(b.said) != 1 || !b.said[0].Bare || len(b.said[0].Sightings) != 1 {
+		t.Fatalf("it has said %+v", b.said)
+	}
+	b.says("MARKED(1, a)")
+	if cheats := b.ballot.Prove(); !slices.Equal(cheats, []qbft.Member{1, 2}) || b.ballot.Vote().Bare {
+		t.Errorf("it has caught %v, and votes %+v", cheats, b.ballot.Vote())
+	}
+	b.leaves().timesOut().says("MARKED(1, a) to 1", "ROUND-CHANGE(2; voted a in 1)")
+}
+
+func TestAFalseSightingDrawsNoMarkFromABallot(t *testing.T) {
+	c := newCast(t, 4).leaderless()
+	b := c.balloter(0).offers("a")
+	b.says("PREPARE(1, a)")
+	b.hears(falsified(c.sighted(1, "a"))).says()
+	c.balloter(0).hears(falsified(c.marks("a", 3)[0])).says()
+	b.hears(c.sighted(2, "a")).says("MARKED(1, a)")
+}
+
+func TestAnInstanceCountsABareMarkOnlyOnceItsValueHasAProof(t *testing.T) {
+	c := newCast(t, 4).leaderless()
+	c.marking(0, marker{}).offers("b").hears(c.bareMark(3, "a")).hears(c.prepares(1, "b", 1, 2)...).says("PREPARE(1, b)", "COMMIT(1, b)")
+	a := c.marking(0, marker{}).hears(c.bareMark(3, "a")).says()
+	a.hears(c.bareMark(2, "a")).says("MARKED(1, a)").decides("a")
+}
+
 // drawLetter draws mostly what a ballot takes, and otherwise anything that a liar could send in its place.
 func drawLetter(random *rand.Rand, c *cast) letter {
 	from, value := qbft.Member(1+random.IntN(len(c.Keys)-1)), "a"
@@ -104,7 +155,7 @@ func drawLetter(random *rand.Rand, c *cast) letter {
 	case 0:
 		l.Sightings = nil
 	case 1:
-		l.Sightings[len(l.Sightings)-1].Signature[0]++
+		l.Round++
 	case 2:
 		l.Marked = !l.Marked
 	case 3:
@@ -121,6 +172,14 @@ func drawLetter(random *rand.Rand, c *cast) letter {
 		l = c.commits(1, value, from)[0]
 	}
 	return l
+}
+
+// gist leaves out whose sightings make up a proof.
+func gist(said []qbft.Outgoing) (text string) {
+	for _, out := range said {
+		text += fmt.Sprintln(out.To, line(out.Message), out.Bare, len(out.Sightings))
+	}
+	return text
 }
 
 // So all that model/marks and this package's other tests show of an instance holds of a member that begins on a ballot.
@@ -151,8 +210,8 @@ func TestAMemberSaysAndDecidesTheSameWithABallotAsWithAnInstanceAlone(t *testing
 			onBallots++
 		}
 		got, want := b.leaves().timesOut(), alone.timesOut()
-		if fmt.Sprint(got.said) != fmt.Sprint(want.said) || !slices.Equal(got.Decision(), want.Decision()) {
-			t.Fatalf("run %d: it has said\n%v, and alone\n%v", run, got.said, want.said)
+		if gist(got.said) != gist(want.said) || !slices.Equal(got.Decision(), want.Decision()) {
+			t.Fatalf("run %d: it has said\n%v, and alone\n%v", run, gist(got.said), gist(want.said))
 		}
 	}
 	if onBallots < 100 {

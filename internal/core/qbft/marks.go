@@ -10,8 +10,8 @@ package qbft
 // So agreement rests on the markers alone. The other members may run a program that knows nothing of marks,
 // and a mark may be taken off a vote on its way.
 //
-// A mark carries its proof. So a member that its mark holds can always bring the others to its value.
-// model/marks has the rules.
+// A mark carries its proof, unless every member gets one anyway. So a member that its mark holds can always bring the
+// others to its value. model/marks has the rules.
 
 // Marker is what an instance's caller knows about marks. None of its answers bears on agreement.
 type Marker interface {
@@ -58,6 +58,18 @@ func (i *Instance) mark() bool {
 func (i *Instance) markedVote() Message {
 	d := i.log(1).voted
 	return Message{Type: Prepare, Round: 1, Marked: true, Digest: d, Value: i.values[d].bytes, Sightings: i.proof(d)}
+}
+
+// countBareMarks: a bare mark is a plain vote until its value has a proof. Otherwise a Byzantine member could mark
+// a value that no honest one has, and so cost each round its Seconds, or make the members waive.
+func (i *Instance) countBareMarks() (counted bool) {
+	for _, c := range i.bareMarks.counts {
+		if fresh := c.voters &^ i.marks.voters; fresh != 0 && i.proof(c.digest) != nil {
+			i.marks.addAll(fresh, c.digest)
+			counted = true
+		}
+	}
+	return counted
 }
 
 // sparesCommit reports whether our mark can stand in for our Commit, because every member seems about to mark too.

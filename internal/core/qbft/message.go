@@ -54,6 +54,7 @@ type Message struct {
 	Type   Type
 	Round  Round
 	Marked bool   // only of a Prepare in a round that has no leader: see [Marker]
+	Bare   bool   // of a mark that has no proof, and at most its sender's sighting: see [Ballot]
 	Digest Digest // what a Prepare, Second or Commit votes for, or the Fallback that a RoundChange advises
 	// Value comes with a Propose and a Decided, with a Prepare in a round that has no
 	// leader, and with a RoundChange whose report names a prepared value.

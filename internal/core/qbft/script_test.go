@@ -196,7 +196,7 @@ func (a *actor) hears(letters ...letter) *actor {
 func (a *actor) receives(l letter, want error) {
 	a.cast.t.Helper()
 	if !a.marks {
-		l.Marked, l.Sightings = false, nil
+		l.Marked, l.Bare, l.Sightings = false, false, nil
 	}
 	sent, err := a.Receive(l.from, l.Message)
 	if !errors.Is(err, want) {

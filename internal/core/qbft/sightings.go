@@ -20,7 +20,8 @@ type sighted struct {
 }
 
 // sightingsFit reports whether a message has the sightings that its type allows, by different members.
-// A first vote may have its sender's own, a mark must have a proof, and a proposal may have one.
+// A first vote or a bare mark may have its sender's own, any other mark must have a proof,
+// and a proposal may have one.
 func sightingsFit(members int, from Member, m Message, leaderless bool) bool {
 	var signers memberSet
 	for _, s := range m.Sightings {
@@ -30,8 +31,11 @@ func sightingsFit(members int, from Member, m Message, leaderless bool) bool {
 		signers.add(s.Signer)
 	}
 	firstVote, proof := m.Type == Prepare && leaderless, signers.size() == (members-1)/3+1
-	if m.Marked {
+	if m.Marked && !m.Bare {
 		return firstVote && proof
+	}
+	if m.Bare && !(firstVote && m.Marked) {
+		return false
 	}
 	return signers == 0 || firstVote && signers == 1<<from || m.Type == Propose && proof
 }

@@ -30,15 +30,17 @@ func tallyOf(d Digest, voters memberSet) tally {
 	return tally{voters, []digestCount{{d, voters}}}
 }
 
-func (t *tally) add(m Member, d Digest) {
-	t.voters.add(m)
+func (t *tally) add(m Member, d Digest) { t.addAll(1<<m, d) }
+
+func (t *tally) addAll(members memberSet, d Digest) {
+	t.voters |= members
 	for i := range t.counts {
 		if t.counts[i].digest == d {
-			t.counts[i].voters.add(m)
+			t.counts[i].voters |= members
 			return
 		}
 	}
-	t.counts = append(t.counts, digestCount{d, 1 << m})
+	t.counts = append(t.counts, digestCount{d, members})
 }
 
 // votersFor returns the members that voted for a digest.

@@ -82,7 +82,7 @@ func (b *blsScheme) receive(from cluster.OperatorID, frame wire.SigningFrame) (t
 }
 
 func (b *blsScheme) hear(from cluster.OperatorID, signatures []wire.PartialSignature) {
-	root := b.Chain.SigningRoot(b.Message)
+	root := b.desk.signingRoot(b.Message)
 	counts := false
 	for _, signature := range signatures {
 		set := b.sets[signature.Validator]
@@ -146,17 +146,20 @@ func (b *blsScheme) combine(set *partialSet) {
 			trusted++
 		}
 	}
-	if wait := b.worthWaiting(set, trusted); wait > 0 {
+	wait := max(0, b.worthWaiting(set, trusted))
+	if until := b.OnBeat(b.Now.Wall.Add(wait)); until.After(b.Now.Wall) {
 		if set.waitUntil.IsZero() {
-			set.waitUntil = b.Now.Wall.Add(wait)
+			set.waitUntil = until
 			b.waiting = append(b.waiting, set)
+		} else if wait == 0 {
+			set.waitUntil = instance.Earlier(set.waitUntil, until)
 		}
 		if !b.Reached(set.waitUntil) {
 			b.WakeAt(set.waitUntil)
 			return
 		}
 		halfTime := b.Began.Add(b.Pace.Due.Sub(b.Began) / 2)
-		if b.lacksOnlyOurs(set) && !b.Reached(halfTime) {
+		if wait > 0 && b.lacksOnlyOurs(set) && !b.Reached(halfTime) {
 			b.WakeAt(halfTime) // a pairing would only add to our backlog
 			return
 		}
@@ -171,7 +174,7 @@ func (b *blsScheme) combine(set *partialSet) {
 			job.Trusted = append(job.Trusted, partial)
 		}
 	}
-	job.Root = b.Chain.SigningRoot(set.message)
+	job.Root = b.desk.signingRoot(set.message)
 	set.goBy(job.Root)
 	job.Alone = b.isAlone()
 	b.Do(job)

@@ -20,6 +20,7 @@ type Desk struct {
 	suspectUntil  map[cluster.OperatorID]duty.Slot // a peer that sent a bad partial has its partials used last until then
 	registrations map[duty.ValidatorIndex]keptRegistration
 	prepared      prepared
+	hashed        *hashed       // the message whose signing root was last needed, or nil
 	lanes         []*leafScheme // the slot's signings that may want the same leaf, in the order of their tasks
 }
 
@@ -43,6 +44,22 @@ func (d *Desk) BeginSlot() { d.lanes = nil }
 
 func (d *Desk) validatorOf(owed duty.Duty) *cluster.Validator {
 	return d.cluster.During(owed.Validator, d.step.Chain.EpochOf(owed.Slot))
+}
+
+// hashed is a message that keeps its root.
+type hashed struct {
+	duty.Message
+	root duty.Root
+}
+
+func (h *hashed) Root() duty.Root { return h.root }
+
+// signingRoot hashes a message once for all the tasks that sign it. The domain goes by the forks as they are known now.
+func (d *Desk) signingRoot(m duty.Message) duty.Root {
+	if d.hashed == nil || d.hashed.Message != m {
+		d.hashed = &hashed{m, m.Root()}
+	}
+	return d.step.Chain.SigningRoot(d.hashed)
 }
 
 // blame makes a suspect of the member that sent a bad partial for a duty.

@@ -51,7 +51,8 @@ import (
 //   - 28, first votes, only to a peer that has announced it: the slot; the kind of duty; the value as a blob; the delay of
 //     the receiver's latest frame; list of a committee's id (8), whether the vote is marked (0 or 1), and a list of
 //     sightings. A sighting is the signer's place, and either 0 and a signature (64), or n for the frame's nth signature.
-//     No committee comes twice. Each vote stands for a frame 25 or 27.
+//     No committee comes twice. Each vote stands for a frame 25 or 27. But a mark may have no proof, and at most its
+//     sender's sighting, if a quorum has sighted the value.
 //   - 32, whether a slot has just begun, only to a peer that has announced it: the slot; a token.
 //   - 33, the answer yes to that: as 32.
 //   - 34, request for proposals, only to a peer that has announced it: none.

@@ -81,7 +81,7 @@ func (f *Votes) Each() iter.Seq[*Consensus] {
 				Instance: Instance{Committee: v.Committee, Slot: f.Slot, Kind: f.Kind},
 				Message:  qbft.Message{Type: qbft.Prepare, Round: 1, Marked: v.Marked, Digest: digest, Value: value, Sightings: v.Sightings},
 			}
-			if !yield(vote) {
+			if vote.Bare = v.Marked && len(v.Sightings) < 2; !yield(vote) {
 				return
 			}
 		}

@@ -24,12 +24,25 @@ func (a *adversary) sayFirstVote(l lies, at time.Time, p *plot, to []qbft.Member
 		}
 		votes := &wire.Votes{Slot: p.id.Slot, Kind: p.id.Kind, Value: m.Value}
 		votes.Votes = []wire.FirstVote{{Committee: p.id.Committee, Marked: m.Marked, Sightings: m.Sightings}}
+		a.bareFaced(p, l, &votes.Votes[0])
 		if l.has(equivocate) && m.Marked {
 			a.lendProof(p, votes)
 		}
 		a.send(l, at, p, to[k:k+1], votes)
 	}
 	return others
+}
+
+// bareFaced changes a first vote in some instances. It becomes a mark with no proof, whatever its value. Or its sighting
+// becomes false, which a member that waits for a quorum's sightings never checks.
+func (a *adversary) bareFaced(p *plot, l lies, vote *wire.FirstVote) {
+	if vote.Marked || !l.has(equivocate|withhold|wrongTarget) {
+		return
+	}
+	way := a.gangRandom(p.id, "bare-faced").IntN(4)
+	if vote.Marked = way >= 2; way%2 == 1 && l.has(withhold) {
+		vote.Sightings = []qbft.Sighting{{Signer: p.self}}
+	}
 }
 
 // lendProof marks the value in the slot's other committees that lie by replay or garbage, and so have no standing to
