@@ -149,6 +149,11 @@ func Marshal[T any](value T) Raw {
 	return appendAny(make([]byte, 0, 64), reflect.ValueOf(&value).Elem())
 }
 
+// AppendValue is Marshal into the caller's buffer.
+func AppendValue[T any](b []byte, value *T) []byte {
+	return appendAny(b, reflect.ValueOf(value).Elem())
+}
+
 func appendAny(b []byte, v reflect.Value) []byte {
 	if v.Kind() == reflect.Interface {
 		v = addressable(v.Elem())

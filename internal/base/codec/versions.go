@@ -46,8 +46,10 @@ func Earlier[Old, T any](version uint64, convert func(Old) T) EarlierVersion[T] 
 func StillWritten[Old, T any](version uint64, convert func(Old) T, back func(T) (_ Old, fits bool)) EarlierVersion[T] {
 	earlier := Earlier(version, convert)
 	earlier.back = func(v reflect.Value) (reflect.Value, bool) {
-		old, fits := back(v.Interface().(T))
-		return reflect.ValueOf(&old).Elem(), fits
+		if old, fits := back(*v.Addr().Interface().(*T)); fits {
+			return reflect.ValueOf(new(old)).Elem(), true
+		}
+		return reflect.Value{}, false
 	}
 	return earlier
 }

@@ -19,7 +19,7 @@ func parts() (operators []Operator, validators []Validator) {
 		operators = append(operators, Operator{OperatorID(id), "127.0.0.1:9000", bytes.Repeat([]byte{id}, 32)})
 	}
 	for i, members := range [][]OperatorID{{4, 2, 3, 1}, {2, 3, 4, 5, 6, 7, 8}, {1, 2, 3, 4}} {
-		v := Validator{Index: duty.ValidatorIndex(30 - 10*i), PublicKey: tbls.PublicKey{1, byte(i)}, Policy: duty.Policy{FeeRecipient: duty.Address{3}}, Operators: members}
+		v := Validator{Index: duty.ValidatorIndex(30 - 10*i), PublicKey: tbls.PublicKey{1, byte(i)}, Policies: []duty.PolicyChange{{Policy: duty.Policy{FeeRecipient: duty.Address{3}}}}, Operators: members}
 		for _, id := range members {
 			v.Shares = append(v.Shares, tbls.PublicKey{2, byte(i), byte(id)})
 		}

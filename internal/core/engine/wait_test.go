@@ -32,8 +32,8 @@ func TestEachPoolKeepsItsOwnWait(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			n := newNetwork(t, 4, c.theirMembers...)
 			ours, theirs := *n.keys.Cluster.Validator(0), n.keys.Successors[1]
-			ours.AttestationWait = c.ours
-			theirs.Pool, theirs.AttestationWait = [32]byte{2}, c.theirs
+			ours.Policies = withWait(ours, c.ours)
+			theirs.Pool, theirs.Policies = [32]byte{2}, withWait(theirs, c.theirs)
 			both, err := cluster.New(n.keys.Cluster.Network, n.keys.Cluster.Operators(), []cluster.Validator{ours, theirs})
 			if err != nil {
 				t.Fatal(err)
@@ -64,4 +64,10 @@ func TestEachPoolKeepsItsOwnWait(t *testing.T) {
 			}
 		})
 	}
+}
+
+func withWait(v cluster.Validator, wait time.Duration) []duty.PolicyChange {
+	first := v.PolicyAt(0)
+	first.Policy.AttestationWait = wait
+	return []duty.PolicyChange{first}
 }

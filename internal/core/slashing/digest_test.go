@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -16,7 +17,7 @@ func TestTheTableServesOnlyAMessageThatIsSignedOften(t *testing.T) {
 	plain := tbls.Hash(root[:])
 
 	for _, allowed := range []bool{true, false} {
-		signer := NewSigner(nil, nil, nil, chain, nil)
+		signer := NewSigner(new(cluster.Cluster), nil, nil, chain, nil)
 		if !allowed {
 			signer.NeverUseTable()
 		}
@@ -32,7 +33,7 @@ func TestTheTableServesOnlyAMessageThatIsSignedOften(t *testing.T) {
 func TestAMessageGetsItsTableAtOnceOnlyIfTheLastOneNeededATable(t *testing.T) {
 	chain := &duty.Chain{SlotsPerEpoch: 32}
 	chain.SetForks([]duty.Fork{{Name: duty.Fulu}})
-	signer := NewSigner(nil, nil, nil, chain, nil)
+	signer := NewSigner(new(cluster.Cluster), nil, nil, chain, nil)
 	for slot, c := range []struct {
 		signatures int
 		atOnce     bool

@@ -52,7 +52,7 @@ type Shares map[cluster.GenerationID]*tbls.SecretKey
 
 type keyring struct {
 	cluster *cluster.Cluster
-	shares  Shares
+	shares  []*tbls.SecretKey // by place: a map would take twelve times the memory
 }
 
 // Signer is the only code that signs duties with an operator's shares. The Signer takes nobody's word that a message is safe.
@@ -77,7 +77,13 @@ func NewSigner(c *cluster.Cluster, shares Shares, guard *Guard, chain *duty.Chai
 }
 
 // Reseat replaces the validators and shares, from the next Sign on. It may be called at any time.
-func (s *Signer) Reseat(c *cluster.Cluster, shares Shares) { s.keyring.Store(&keyring{c, shares}) }
+func (s *Signer) Reseat(c *cluster.Cluster, shares Shares) {
+	keys := &keyring{c, make([]*tbls.SecretKey, len(c.Validators()))}
+	for place, v := range c.Validators() {
+		keys.shares[place] = shares[v.GenerationID()]
+	}
+	s.keyring.Store(keys)
+}
 
 // find returns the generation that signs a duty, and our share of that generation, or nil.
 func (k *keyring) find(c *duty.Chain, d duty.Duty) (*cluster.Validator, *tbls.SecretKey) {
@@ -85,7 +91,7 @@ func (k *keyring) find(c *duty.Chain, d duty.Duty) (*cluster.Validator, *tbls.Se
 	if v == nil {
 		return nil, nil
 	}
-	return v, k.shares[v.GenerationID()]
+	return v, k.shares[v.Place()]
 }
 
 // Sign answers each request, in order, with one fsync for all of them.

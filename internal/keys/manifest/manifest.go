@@ -29,10 +29,12 @@ type (
 func KeyOf(private ed25519.PrivateKey) Key { return Key(private.Public().(ed25519.PublicKey)) }
 
 // Hash returns the digest of a statement's record. The record's kind and version keep one statement from passing for another.
-func Hash[T any](format codec.Format[T], statement T) Digest {
+func Hash[T any](format codec.Format[T], statement T) Digest { return hashOf(format, &statement) }
+
+func hashOf[T any](format codec.Format[T], statement *T) Digest {
 	room := hashRooms.Get().(*hashRoom)
 	defer hashRooms.Put(room)
-	return sha256.Sum256(format.Append(room[:0], &statement))
+	return sha256.Sum256(format.Append(room[:0], statement))
 }
 
 // hashRoom holds most records. A large operator hashes a sharing for each seat, and would else make gigabytes of garbage.

@@ -47,7 +47,7 @@ type Sharing struct {
 }
 
 // Digest names the sharing in the pool's log. A member's receipt signs it.
-func (s *Sharing) Digest() Digest { return Hash(sharingFormat, *s) }
+func (s *Sharing) Digest() Digest { return hashOf(sharingFormat, s) }
 
 // Deposit returns the validator's deposit message. An imported validator has none.
 func (s *Sharing) Deposit() deposit.Message {

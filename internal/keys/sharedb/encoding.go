@@ -140,19 +140,23 @@ var errMiscounted = errors.New("the share database does not hold the records tha
 
 // decode reads a vault that is not paged. It has one such sequence, with the shares in the records.
 func decode(data []byte) (*Contents, error) {
-	c, rest, err := decodeRecords(data, newRepeats())
+	c, rest, err := decodeRecords(data)
 	if err != nil {
 		return nil, err
 	}
 	if len(rest) > 0 {
 		return nil, errMiscounted
 	}
+	repeats := newRepeats()
+	for _, v := range c.Validators.changed {
+		repeats.share(v)
+	}
 	c.mend()
 	c.Validators.settle()
 	return c, nil
 }
 
-func decodeRecords(data []byte, repeats repeats) (_ *Contents, rest []byte, _ error) {
+func decodeRecords(data []byte) (_ *Contents, rest []byte, _ error) {
 	h, data, err := headFormat.DecodeFirst(data)
 	if err != nil {
 		return nil, nil, err
@@ -183,7 +187,6 @@ func decodeRecords(data []byte, repeats repeats) (_ *Contents, rest []byte, _ er
 		if e, data, err = entryFormat.DecodeFirst(data); err != nil {
 			return nil, nil, fmt.Errorf("validator %d of %d: %w", i+1, h.Validators, err)
 		}
-		repeats.share(&e.Validator)
 		c.Validators.put(e.Key, &e.Validator)
 	}
 	for i := range h.Pending {

@@ -28,24 +28,26 @@ func (c *Contents) Fingerprint() (fingerprint manifest.Digest) {
 		hash := sha256.Sum256(item)
 		subtle.XORBytes(fingerprint[:], fingerprint[:], hash[:])
 	}
+	b, name := make([]byte, 0, 1024), new(manifest.ImportName)
 	for _, v := range c.Validators.Scan {
 		for i := range v.Generations {
 			held := &v.Generations[i]
 			if held.Share == nil {
 				continue
 			}
-			add(codec.Marshal(held.Shares))
-			if name := held.ImportName(); name != (manifest.ImportName{}) {
-				add(codec.Marshal(name))
+			if *name = held.ImportName(); *name != (manifest.ImportName{}) {
+				add(codec.AppendValue(b, name))
 			}
+			shares := codec.AppendValue(b, &held.Shares)
+			add(shares)
 			if held.Generation > 0 {
-				add(append(codec.Marshal(held.Shares), "certified"...))
+				add(append(shares, "certified"...))
 			}
 			if held.Doppelganger.State == DoppelgangerDetected {
-				add(append(codec.Marshal(held.Shares), "live elsewhere"...))
+				add(append(shares, "live elsewhere"...))
 			}
 			if held.Imported() && held.Doppelganger.Passed() { // once the key has voted, no check can be run again
-				add(append(codec.Marshal(held.Shares), "passed"...))
+				add(append(shares, "passed"...))
 			}
 		}
 	}

@@ -95,8 +95,8 @@ func (c *Contents) byAge(past iter.Seq2[[]byte, int]) vault.Whole {
 			l.unplaced[name]++
 		}
 		for data, end := range past {
-			change, err := l.past.read(data, shares, repeats)
-			if err != nil || l.stopped {
+			change, err := decodeChange(data)
+			if err != nil || change.complete(l.past, shares, repeats) != nil || l.stopped {
 				break
 			}
 			l.follow(change, end)

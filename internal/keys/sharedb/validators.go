@@ -199,6 +199,14 @@ type builder struct {
 	owned   []bool
 }
 
+// expect spares the buckets their growth, up to about so many rows.
+func (b *builder) expect(count int) {
+	b.spread(bucketsFor(count))
+	for number := range b.buckets {
+		b.buckets[number] = make([]row, 0, count/len(b.buckets))
+	}
+}
+
 func (b *builder) take(t *Validators) {
 	b.spread(max(len(b.buckets), bucketsFor(t.count)))
 	for key, v := range t.changed {
@@ -222,7 +230,7 @@ func (b *builder) take(t *Validators) {
 	t.buckets, t.changed = b.buckets, nil
 }
 
-// roomForOne grows a bucket by an eighth or so. Append would double it, and so the table.
+// roomForOne grows a bucket by a few rows. Append would double it, and so the table.
 func roomForOne(bucket []row) []row {
 	if len(bucket) < cap(bucket) {
 		return bucket
@@ -236,6 +244,8 @@ func (b *builder) trim(t *Validators) {
 	for number, bucket := range b.buckets {
 		if len(bucket) == 0 {
 			b.buckets[number] = nil
+		} else if cap(bucket)-len(bucket) > rowsInBucket/16 && b.owned[number] {
+			b.buckets[number] = slices.Clone(bucket)
 		}
 	}
 	t.buckets = b.buckets

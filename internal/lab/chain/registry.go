@@ -89,7 +89,7 @@ func newRegistry(cfg Config, active *activeSet) (*registry, error) {
 			return nil, fmt.Errorf("the cluster file lacks validator %d of the plan: make both in the same run", index)
 		}
 		r.indices[v.PublicKey] = index
-		r.accounts = append(r.accounts, account{key: v.PublicKey, gwei: stakeGwei, feeRecipient: v.FeeRecipient})
+		r.accounts = append(r.accounts, account{key: v.PublicKey, gwei: stakeGwei, feeRecipient: v.PolicyAt(0).Policy.FeeRecipient})
 		if cfg.Plan.HasIzar() {
 			r.accounts[index].credentials = credentialsOf(executionPrefix, cfg.Withdrawal)
 		}

@@ -251,7 +251,7 @@ func (s *server) clusterFile() record.Cluster {
 		}
 		c.Validators = append(c.Validators, record.Validator{Index: v.Index, PublicKey: v.PublicKey, Operators: operators, Shares: v.Shares})
 		if cfg.Plan.HasExtras() {
-			c.Validators[len(c.Validators)-1].FeeRecipient = v.FeeRecipient
+			c.Validators[len(c.Validators)-1].FeeRecipient = v.PolicyAt(0).Policy.FeeRecipient
 		}
 	}
 	return c

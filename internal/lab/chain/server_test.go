@@ -87,7 +87,7 @@ func (b *testbed) sign(index duty.ValidatorIndex, m duty.Message) tbls.Signature
 
 func (b *testbed) query(d duty.Duty) duty.Query {
 	reveal := b.sign(d.Validator, d.As(duty.KindRandaoReveal).OnlyMessage(b.chain, duty.ProposerConfig{}))
-	return b.chain.NewQuery(d, duty.ProposerConfig{FeeRecipient: b.Cluster.Validator(d.Validator).FeeRecipient}, reveal, duty.Root{})
+	return b.chain.NewQuery(d, duty.ProposerConfig{FeeRecipient: b.Cluster.Validator(d.Validator).PolicyAt(0).Policy.FeeRecipient}, reveal, duty.Root{})
 }
 
 // perform does a duty with what an operator's node offers.

@@ -121,11 +121,10 @@ func (o Order) dealValidator(index int, random io.Reader) (generations []sharing
 		s := sharing{Validator: cluster.Validator{Index: duty.ValidatorIndex(index), PublicKey: key.PublicKey()}}
 		s.Pool = Pool
 		s.Generation = uint32(generation)
-		s.Builder = o.Builder
-		s.Builders = o.Builders
-		s.MinBidGwei = o.MinBidGwei
-		s.BlockDelay = o.BlockDelay
-		copy(s.FeeRecipient[:], s.PublicKey[1:]) // any address will do, if each validator has its own
+		recipient := duty.Address(s.PublicKey[1:]) // any address will do, if each validator has its own
+		s.Policies = []duty.PolicyChange{{Policy: duty.Policy{
+			FeeRecipient: recipient, Builder: o.Builder, Builders: o.Builders, MinBidGwei: o.MinBidGwei, BlockDelay: o.BlockDelay,
+		}}}
 		f := cluster.Tolerated(len(members))
 		if s.secrets, err = tbls.Split(key, len(members), 2*f+1, random); err != nil {
 			return nil, fmt.Errorf("validator %d: %w", index, err)

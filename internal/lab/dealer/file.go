@@ -16,10 +16,15 @@ import (
 const fileVersion = 1
 
 type file struct {
-	Version    int                 `json:"version"`
-	Network    duty.Network        `json:"network"`
-	Operators  []fileOperator      `json:"operators"`
-	Validators []cluster.Validator `json:"validators"`
+	Version    int             `json:"version"`
+	Network    duty.Network    `json:"network"`
+	Operators  []fileOperator  `json:"operators"`
+	Validators []fileValidator `json:"validators"`
+}
+
+type fileValidator struct {
+	cluster.Validator
+	duty.Policy // the first
 }
 
 type fileOperator struct {
@@ -64,20 +69,23 @@ func parseCluster(data []byte) (*cluster.Cluster, error) {
 			return nil, fmt.Errorf("operator %d: identity %w", o.ID, err)
 		}
 	}
-	for i := range f.Validators {
-		f.Validators[i].Pool = Pool // the file is for the chain, which knows of no pool
+	validators := make([]cluster.Validator, len(f.Validators))
+	for i, v := range f.Validators {
+		validators[i] = v.Validator
+		validators[i].Pool = Pool // the file is for the chain, which knows of no pool
+		validators[i].Policies = []duty.PolicyChange{{Policy: v.Policy}}
 	}
-	return cluster.New(f.Network, operators, f.Validators)
+	return cluster.New(f.Network, operators, validators)
 }
 
 // SaveCluster writes who sits where in a test network, atomically and durably.
 func SaveCluster(path string, c *cluster.Cluster) error {
-	f := file{fileVersion, c.Network, make([]fileOperator, len(c.Operators())), make([]cluster.Validator, len(c.Validators()))}
+	f := file{fileVersion, c.Network, make([]fileOperator, len(c.Operators())), make([]fileValidator, len(c.Validators()))}
 	for i, o := range c.Operators() {
 		f.Operators[i] = fileOperator{o.ID, o.Address, string(hextext.Encode(o.Identity))}
 	}
 	for i, v := range c.Validators() {
-		f.Validators[i] = *v
+		f.Validators[i] = fileValidator{*v, v.PolicyAt(0).Policy}
 	}
 	data, err := json.MarshalIndent(f, "", "\t")
 	if err != nil {

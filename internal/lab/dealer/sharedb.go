@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
@@ -35,15 +34,10 @@ func (k *Keys) ShareDB(id cluster.OperatorID, records map[cluster.OperatorID]man
 		}
 		c.Validators.Set(v.PublicKey, sharedb.ValidatorShares{
 			Generations: []sharedb.CertifiedShare{held}, Index: v.Index, Indexed: true,
-			Policies: PoliciesOf(v),
+			Policies: v.Policies,
 		})
 	}
 	return c
-}
-
-// PoliciesOf returns a validator's one policy, as a vault holds it.
-func PoliciesOf(v *cluster.Validator) []duty.PolicyChange {
-	return []duty.PolicyChange{{Policy: v.Policy}}
 }
 
 // Sharing describes one generation of a validator.

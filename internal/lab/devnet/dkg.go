@@ -175,7 +175,7 @@ func indexedCluster(p *coordinator.Pool) (*cluster.Cluster, error) {
 	}
 	for i, c := range certificates {
 		v := c.Validator(duty.ValidatorIndex(i))
-		v.Policy = duty.Policy(p.State().PolicyAt(c.ValidatorID, 0))
+		v.Policies = []duty.PolicyChange{{Policy: duty.Policy(p.State().PolicyAt(c.ValidatorID, 0))}}
 		validators = append(validators, v)
 	}
 	return cluster.New(p.Definition().Network, operators, validators)

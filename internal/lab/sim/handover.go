@@ -263,7 +263,7 @@ func (c *succession) certificate() sharedb.Backed {
 		Certificate: &manifest.Certificate{Sharing: c.sharing, LowWatermark: *c.watermark},
 		Logged:      &poolstate.Generation{Kind: poolstate.Reshare, Sharing: c.sharing.Digest()},
 		FirstEpoch:  c.watermark.Target,
-		Policies:    dealer.PoliciesOf(c.generations[1]),
+		Policies:    c.generations[1].Policies,
 	}
 }
 

@@ -36,8 +36,8 @@ func TestAPolicyComesFromTheFinalLogAndAVouchFromTheHeadAndBothOutliveTheLog(t *
 		p.payAnewFrom(now+4, now+4)
 		p.order(mandate.Order{Vouch: &mandate.Vouch{Epoch: now}})
 		p.ticks(1)
-		if v := p.op[1].inService(d); v.Vouched != now || len(v.PolicyChanges) > 0 {
-			p.Errorf("before finality the vouch names epoch %d, and it has the policies %v", v.Vouched, v.PolicyChanges)
+		if v := p.op[1].inService(d); v.Vouched != now || len(v.Policies) > 1 {
+			p.Errorf("before finality the vouch names epoch %d, and it has the policies %v", v.Vouched, v.Policies)
 		}
 		p.until(now + 4)
 		p.setNodes(func(n *node) { n.stalled, n.headedAt = now-1, now-1 }, 1)
@@ -46,7 +46,7 @@ func TestAPolicyComesFromTheFinalLogAndAVouchFromTheHeadAndBothOutliveTheLog(t *
 		if v := p.op[1].inService(d); v.PolicyAt(now+3).Policy.FeeRecipient != (duty.Address{2}) || v.Vouched != now {
 			p.Errorf("an older reading has changed it to %+v", v)
 		}
-		if v := p.op[1].inService(other); v.Vouched != 0 || len(v.PolicyChanges) > 0 {
+		if v := p.op[1].inService(other); v.Vouched != 0 || len(v.Policies) > 1 {
 			p.Errorf("another pool's validator has changed too: %+v", v)
 		}
 	})
@@ -117,8 +117,8 @@ func TestEachOfManyPoliciesComesIntoForceThoughFewAreKept(t *testing.T) {
 			}
 			v := p.op[1].inService(d)
 			for _, epoch := range []duty.Epoch{max(p.epoch()-1, 17), p.epoch(), p.epoch() + 1} {
-				if got := v.PolicyAt(epoch).Policy.FeeRecipient; got != recipientIn(epoch) || len(v.PolicyChanges) > 7 {
-					p.Fatalf("in epoch %d it pays %v, and keeps %d changes", epoch, got, len(v.PolicyChanges))
+				if got := v.PolicyAt(epoch).Policy.FeeRecipient; got != recipientIn(epoch) || len(v.Policies)-1 > 7 {
+					p.Fatalf("in epoch %d it pays %v, and keeps %d changes", epoch, got, len(v.Policies)-1)
 				}
 			}
 		}

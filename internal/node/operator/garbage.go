@@ -34,10 +34,11 @@ func noteLogHeap(moreBytes int) {
 	}
 }
 
-// collectOften is for the opening of the vault. The whole file is in memory then, and must get no room to double.
+// collectOften is for the opening of the vault. A vault that an earlier release has written whole is all in memory then,
+// and must get no room to double.
 var collectOften = sync.OnceFunc(func() {
 	if !collectorIsSetByHand() {
-		debug.SetGCPercent(10)
+		debug.SetGCPercent(50)
 	}
 })
 
