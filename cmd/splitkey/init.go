@@ -160,7 +160,7 @@ func (o *options) makeOperator(
 	if err != nil {
 		return record, err
 	}
-	record, err = record.Sign(identity)
+	record, err = record.OfThisBuild().Sign(identity)
 	if err != nil {
 		return record, err
 	}

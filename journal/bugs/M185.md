@@ -1,6 +1,6 @@
 # M185: a committee that restarted while its switch was overdue signed nothing until the handover
 
-**Status.** Fixed for a start that keeps its pass. Open, and marked, for one that the keeper does not prove.
+**Status.** Fixed for a start that keeps its pass, by the keeper's proof or by [a sealed plan](../decisions/sealed-plan.md). A start that finds neither still waits, which no rule can end: see below. Such a start is [M14](M14.md)'s.
 
 **Found by** [the eleventh check](../evidence/eleventh-check.md), which lost 18 eligible votes.
 
@@ -24,8 +24,10 @@ The head must therefore be busy since the epoch before the start, with an eighth
 **No other rule does better while the new members are silent.** Take a second run, in which finality went on without the former members, on another fork. They had handed over, and are restored. Their nodes show the fork that was left, with the same blocks as in the first run. Each then has the same disk and hears the same, so a rule that signs in the first run signs in the second, where today's does not.
 The word of 2f + 1 new members could tell the runs apart where those have kept running, as in the marked test. [M942](M942.md) says what that takes. It was not built.
 
-**No rule can close the bug.** In a refresh the new members are the former ones, so there is nobody else to ask. `TestRebootsWithoutFinalityLookLikeRestoresPastAHandover` in `model/startcheck` plays both runs for a refresh. Each member has the same disk, memory and view in both. Any pass that ends the stop in the first lets the old shares sign over the new ones' watermark in the second.
+**A wrong guess.** The two arguments here take it that a member may hand over at any moment. A seal gives that up for an epoch, so the second run does not exist. They still hold for a disk with no seal of the start epoch.
 
-**Tests.** `TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn` is marked. `TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue` has the fix, and `TestASwitchThatOnlySeemsOverdueClearsNoRestoredMember` what any other must keep.
+**No rule can close the bug for such a disk.** In a refresh the new members are the former ones, so there is nobody else to ask. `TestRebootsWithoutFinalityLookLikeRestoresPastAHandover` in `model/startcheck` plays both runs for a refresh. Each member has the same disk, memory and view in both. Any pass that ends the stop in the first lets the old shares sign over the new ones' watermark in the second.
+
+**Tests.** `TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn` has the seal, `TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue` the kept pass, and `TestASwitchThatOnlySeemsOverdueClearsNoRestoredMember` what any other must keep.
 
 **No cure by a vouch.** `splitkey vouch` [no longer passes the start check](S1345.md), so the stop lasts until the handover.

@@ -56,6 +56,31 @@ A longer delay holds at once. A shorter one waits for the present delay.`,
 	return cmd
 }
 
+func upgradeCommand(o *poolOptions) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "upgrade",
+		Short: "Raise the pool's log to this release's version, once every operator runs this release",
+		Long: `Operators of v0.3.1 can read the log no further, and so no restored image of that release can take part.
+Members can then restart on a chain that does not finalise, and keep their leanXMSS leaves through a stall.
+The mandate waits for the pool's delay. Run the command again after that.
+A pool needs this only if one of its first operators was made by v0.3.1 or earlier.`,
+		Example: "  splitkey pool upgrade --guardian /media/usb/guardian.vault",
+		Args:    cobra.NoArgs,
+	}
+	o.termsFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
+			if err := p.Upgrade(ctx); err != nil {
+				return err
+			}
+			cli.Say(cmd, "The log has version %d.", p.State().Version)
+			p.returnTerms()
+			return nil
+		})
+	}
+	return cmd
+}
+
 func cancelCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel ID...|--all",

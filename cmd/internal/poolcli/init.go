@@ -91,6 +91,7 @@ func (o *poolOptions) madeAlready(asked manifest.PoolDefinition) (manifest.PoolD
 		return made, false
 	}
 	asked.Network, asked.ChainSpec, asked.HotKey = made.Network, made.ChainSpec, made.HotKey
+	asked.FoldVersion = made.FoldVersion
 	if len(o.guardians) == 1 && checkGuardianExists(o.guardians[0]) == nil {
 		asked.Guardian = made.Guardian
 	}

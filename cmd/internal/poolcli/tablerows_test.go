@@ -59,6 +59,7 @@ var rows = []row{
 	{line: "delegate --validators 5 GUARDIAN", pays: 1},
 	{line: "delegations", want: []string{"delegations.#=1"}},
 	{line: "revoke --all GUARDIAN", pays: 1},
+	{line: "upgrade GUARDIAN"},
 	{line: "delay 720h GUARDIAN", pays: 1},
 	{line: "withdrawal-address ADDRESS GUARDIAN", pays: 1, want: []string{"waiting.#=1"}},
 	{line: "guardian-key --guardian TMP/second.vault --guardian-password-file PASSWORD"},

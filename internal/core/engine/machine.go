@@ -89,12 +89,18 @@ type (
 	Vouch struct{}
 	// Viewed is our view of a pool's log for a start, and who shares it.
 	Viewed struct{ recovery.View }
+	// OldReaders says how far v0.3.1 can read a pool's final log. Until it has come, we promise nothing that they could break.
+	OldReaders struct {
+		Pool [32]byte
+		slashing.OldReaders
+	}
 	// Proved is what the stamps off the disk say of a start.
 	Proved struct{ recovery.Proof }
 )
 
 func (Refused) IsEvent()           {}
 func (Proved) IsEvent()            {}
+func (OldReaders) IsEvent()        {}
 func (Viewed) IsEvent()            {}
 func (Tick) IsEvent()              {}
 func (Received) IsEvent()          {}

@@ -23,6 +23,8 @@ func (m *Machine) ExpectHandovers() { m.time.handoverAt = m.Clock.now.Mono }
 // CheckSigningLimit fails unless a limit lies over every signature of a generation that any image of this operator
 // has backed. We need hold no share of the generation: an earlier image may have had one.
 //
+// It returns slashing.ErrSealed only if nothing else is in the way.
+//
 // A limit needs a reading of the nodes' clocks that is under a second old, and no older than the last ExpectHandovers.
 // If there is no such reading, CheckSigningLimit orders one and returns ErrUnplaced, and the caller should ask again.
 func (m *Machine) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
@@ -43,7 +45,15 @@ func (m *Machine) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) 
 	if !limit.Covers(lowest) {
 		return fmt.Errorf("%w: by our clock, it must lie in epoch %d or later", slashing.ErrLimitTooLow, lowest.Target)
 	}
-	return m.Guard.CheckSigningLimit(v, limit)
+	if err := m.Guard.CheckSigningLimit(v, limit); err != nil {
+		return err
+	}
+	// The seal rule. Until our latest epoch has begun, a later process can start in the one before, and find that one's seal.
+	s := &m.since
+	if !m.hasBegun(m.Chain.FirstSlot(s.epoch)) || m.Guard.MayBeSealed(v, s.epoch, s.epoch >= s.firstOwned || m.ownsByProof(v)) {
+		return slashing.ErrSealed
+	}
+	return nil
 }
 
 // SetSigningLimit ends a generation at exactly this limit, or fails as CheckSigningLimit does.

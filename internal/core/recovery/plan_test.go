@@ -144,11 +144,17 @@ func (o *operator) setLowestLimit(asked duty.Watermark) (duty.Watermark, error) 
 	at := func(source, target int) duty.Watermark {
 		return asked.Max(o.limitAt(duty.Epoch(source), duty.Epoch(target)))
 	}
-	target := sort.Search(farAhead, func(target int) bool {
-		return o.CheckSigningLimit(v, at(farAhead, target)) == nil
-	})
-	source := sort.Search(farAhead, func(source int) bool { return o.CheckSigningLimit(v, at(source, target)) == nil })
-	return at(source, target), o.SetSigningLimit(v, at(source, target))
+	isHighEnough := func(limit duty.Watermark) bool { // a seal refuses only such a limit: see seal_test.go
+		err := o.CheckSigningLimit(v, limit)
+		return err == nil || errors.Is(err, slashing.ErrSealed)
+	}
+	target := sort.Search(farAhead, func(target int) bool { return isHighEnough(at(farAhead, target)) })
+	source := sort.Search(farAhead, func(source int) bool { return isHighEnough(at(source, target)) })
+	err := o.SetSigningLimit(v, at(source, target))
+	if errors.Is(err, slashing.ErrSealed) {
+		err = o.Guard.SetSigningLimit(v, at(source, target))
+	}
+	return at(source, target), err
 }
 
 func (o *operator) limitsAt(asked duty.Watermark, source, target duty.Epoch) {

@@ -97,7 +97,7 @@ func TestJudgingALimitChangesNothing(t *testing.T) {
 	claimed := *o.validator(0)
 	claimed.Generation = 1
 	claimed.FirstEpoch = 99
-	expect(t, "the error", o.CheckSigningLimit(&claimed, o.limitAt(0, 6)), nil)
+	expect(t, "the error", o.CheckSigningLimit(&claimed, o.limitAt(0, 6)), slashing.ErrSealed) // and so high enough
 	o.changeValidator(func(v *cluster.Validator) { v.Generation = 1 })
 	o.runTo(60, midSlot)
 	o.refuses(65, 1)

@@ -10,4 +10,5 @@ func (g *Guard) ForgetGenerations(keys cluster.Keys) {
 	cluster.DeleteGenerations(g.adopted, keys)
 	cluster.DeleteGenerations(g.lowestSources, keys)
 	cluster.DeleteGenerations(g.peersPlanned, keys)
+	cluster.DeleteGenerations(g.sealsFound, keys)
 }

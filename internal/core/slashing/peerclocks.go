@@ -2,7 +2,6 @@ package slashing
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -39,7 +38,7 @@ func (g *Guard) FirstOpen(v *cluster.Validator) (_ duty.Slot, known bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	first := g.firstOpenFor(v)
-	return first, first != math.MaxUint64
+	return first, first != closed
 }
 
 func (g *Guard) firstOpenFor(v *cluster.Validator) duty.Slot {
@@ -59,7 +58,7 @@ func (g *Guard) firstOpenFor(v *cluster.Validator) duty.Slot {
 		}
 	}
 	if len(later) < needed {
-		return math.MaxUint64
+		return closed
 	}
 	slices.Sort(later)
 	return later[needed-1]

@@ -1,7 +1,6 @@
 package slashing
 
 import (
-	"math"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
@@ -111,7 +110,7 @@ func leadOf(kind duty.Kind) int {
 
 // wordsCountFrom returns the first slot in which nobody signs a message that could have been signed before a tenure began.
 func (g *Guard) wordsCountFrom(begins duty.Slot, kind duty.Kind) duty.Slot {
-	if begins == math.MaxUint64 || leadOf(kind) == 0 {
+	if begins == closed || leadOf(kind) == 0 {
 		return begins
 	}
 	return begins + slices.Max(g.chain.PreparationLeads())
@@ -146,7 +145,7 @@ func (g *Guard) HearLeafWord(v *cluster.Validator, self, from txmss.Seat, word L
 	defer g.mu.Unlock()
 	t, begins := g.tenureOf(v), g.tenureBegins(v)
 	for kind, lane := range lanes {
-		if word.Slot < g.wordsCountFrom(begins, kind) || begins == math.MaxUint64 {
+		if word.Slot < g.wordsCountFrom(begins, kind) || begins == closed {
 			continue
 		}
 		t.heard[from][leadOf(kind)] = max(t.heard[from][leadOf(kind)], word.Slot)
@@ -169,7 +168,7 @@ func (g *Guard) WantsLeafWord(v *cluster.Validator, from txmss.Seat, s duty.Slot
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	t, begins := g.tenureOf(v), g.tenureBegins(v)
-	if begins == math.MaxUint64 { // the peers' clocks may yet come before their words
+	if begins == closed { // the peers' clocks may yet come before their words
 		begins = max(g.firstOpen, g.chain.FirstSlot(t.seatedFrom))
 	}
 	for kind, lane := range lanes {

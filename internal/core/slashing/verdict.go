@@ -29,6 +29,8 @@ type Evidence struct {
 	PlannedIn, PassedIn duty.Epoch
 	// Revoked is the last epoch whose plans keep no pass. That is every epoch, unless the keeper has proven the start.
 	Revoked duty.Epoch
+	// Sealed says that the start has found the generation's own sealed plan for the start epoch.
+	Sealed bool
 }
 
 // Reason says why a generation is past the start check, or why it is not.
@@ -43,6 +45,7 @@ const (
 	PassedByPlans
 	PassedByViews
 	PassedByKeeper
+	PassedBySeal
 )
 
 // Verdict is the result of a generation's start check.
@@ -64,6 +67,8 @@ func (e Evidence) Verdict() Verdict {
 		return Verdict{Reason: PassedByViews}
 	case e.keepsPass():
 		return Verdict{Reason: PassedByKeeper}
+	case e.sealPasses():
+		return Verdict{Reason: PassedBySeal}
 	case e.Ended:
 		return Verdict{Reason: EndedBySwitch}
 	case !e.HasView:
@@ -78,12 +83,15 @@ func (e Evidence) keepsPass() bool {
 	return e.HasPlan && e.PlannedIn > e.Revoked && (!e.Ended || e.EndsIn > min(e.Revoked, e.PassedIn)+1)
 }
 
+// sealPasses ends such a pass likewise.
+func (e Evidence) sealPasses() bool { return e.Sealed && (!e.Ended || e.EndsIn > e.PassedIn+1) }
+
 // restsOn returns the epoch of the earliest start on whose view a pass rests, or zero if it rests on none.
 func (e Evidence) restsOn(start duty.Epoch) duty.Epoch {
 	switch {
 	case e.PeersPlanned:
 		return 0
-	case e.keepsPass():
+	case e.keepsPass(), e.sealPasses():
 		return min(start, e.PassedIn)
 	}
 	return start
@@ -103,5 +111,6 @@ func (v Verdict) String() string {
 		PassedByPlans:  "passed by the peers' plans",
 		PassedByViews:  "passed by the views",
 		PassedByKeeper: "passed by the keeper",
+		PassedBySeal:   "passed by a sealed plan",
 	}[v.Reason]
 }

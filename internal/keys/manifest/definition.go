@@ -29,7 +29,11 @@ const (
 	MaxGuardianKeys = 16
 )
 
-var poolDefinitionFormat = codec.Define[PoolDefinition]("pool definition", 2) // `definition.json` and `pools/*.json`; signed
+// `definition.json` and `pools/*.json`; signed. One whose log begins with version 1 keeps version 2, which v0.3.1 reads.
+var poolDefinitionFormat = codec.Define("pool definition", 3, codec.StillWritten(2, definitionFromV2, definitionToV2))
+
+// FoldVersion is the latest version of a pool's log that this build reads.
+const FoldVersion = 2
 
 // Guardian is the keys that sign a pool's mandates. Any Threshold of them are its quorum.
 type Guardian struct {
@@ -76,6 +80,8 @@ type PoolDefinition struct {
 	Witnesses []cluster.OperatorID `codec:"14,witnesses"` // none, unless the pool began with the old log
 	Delay     time.Duration        `codec:"15,delay_ns"`  // the first delay
 	Policy    Policy               `codec:"16,policy"`    // the first policy
+	// FoldVersion is the version with which the log begins, or zero for version 1.
+	FoldVersion uint32 `codec:"17,fold_version"`
 
 	Signature Signature `codec:"8,signature,unsigned"` // by `hot_key`. The digest that it signs is the pool's id
 	Unknown   codec.Unknown
@@ -84,6 +90,14 @@ type PoolDefinition struct {
 
 // ID returns the pool's id. It hashes every operator's record, so keep the result.
 func (d PoolDefinition) ID() Digest { return SignedDigest(poolDefinitionFormat, d) }
+
+// WithLatestFold returns a new definition with the latest version of the log, if each of its operators says that it reads that.
+func (d PoolDefinition) WithLatestFold() PoolDefinition {
+	if !d.HasOldLog() && !slices.ContainsFunc(d.Operators, func(r OperatorRecord) bool { return r.Unknown != readsFold2 }) {
+		d.FoldVersion = FoldVersion
+	}
+	return d
+}
 
 // SpecWithGenesis returns the pool's chain spec. A pool that makes a test network's first validators is older than
 // that network's genesis time, and its definition has none. Each operator then goes by the time that it has confirmed
@@ -146,6 +160,9 @@ func (d PoolDefinition) HasOldLog() bool { return len(d.Witnesses) > 0 }
 func (d PoolDefinition) CheckTerms() error {
 	if d.Withdrawal == (duty.Address{}) {
 		return errors.New("the withdrawal address is zero, which would burn the stake")
+	}
+	if d.FoldVersion != 0 && (d.FoldVersion == 1 || d.HasOldLog()) {
+		return fmt.Errorf("its log cannot begin with version %d", d.FoldVersion)
 	}
 	if err := d.SpecWithGenesis(1).Check(); err != nil {
 		return err

@@ -79,6 +79,16 @@ type OperatorRecord struct {
 	Original codec.Original
 }
 
+// readsFold2 is optional field 110 with the value 2. It stays among the unknown fields, since a record can be part of a log's
+// entry, where v0.3.1 takes any value for it.
+const readsFold2 codec.Unknown = "\x18\x6e\x02"
+
+// OfThisBuild returns a new operator's record, which says that the operator reads version 2 of a pool's log.
+func (r OperatorRecord) OfThisBuild() OperatorRecord {
+	r.Unknown = readsFold2
+	return r
+}
+
 // Sign returns the record with its identity and signature filled in. A record with no id gets one that is derived from the identity.
 func (r OperatorRecord) Sign(identity ed25519.PrivateKey) (OperatorRecord, error) {
 	r.Original = "" // a new signature is on this build's version

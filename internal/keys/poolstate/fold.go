@@ -57,6 +57,9 @@ func (s *State) ApplyWith(record lane.Record, check ProofCheck) (*State, Outcome
 	}
 	passed := s.clone()
 	passed.Progress = Progress{s.Records + 1, s.Word.Next(h), mandate.MomentOf(anchor.NewClock(s.spec).Moment(h.Time))}
+	if s.Version > 1 && !s.HasShutOutOldReaders() {
+		passed.firstUnreadable = new(passed.Progress)
+	}
 	byHotKey, void := s.judgeHeader(h)
 	if void != nil && !s.mayOpen(h) {
 		return passed, Outcome{Void: void}, nil

@@ -27,6 +27,8 @@ type snapshot struct {
 	// and validator id, and 4 with its position plus one.
 	Index   []byte            `codec:"11,index"`
 	Revoked []manifest.Digest `codec:"100,revoked_keys,critical"` // those that can have no delegation again
+	// The record after the one that has raised the fold's version from 1.
+	FirstUnreadable *Progress `codec:"101,first_unreadable,critical"`
 }
 
 // savedPage is a whole page, or where a shelf has one and how it differs from that.
@@ -48,7 +50,7 @@ func (s *State) Snapshot() []byte { return s.SnapshotBeside(nil) }
 // SnapshotBeside is Snapshot less the pages that lie on a shelf. It is empty for a state that is Damaged.
 func (s *State) SnapshotBeside(shelf *Shelf) []byte {
 	saved := snapshot{
-		Pool: s.Pool, Genesis: s.Genesis(), Progress: s.Progress, Terms: s.Terms,
+		Pool: s.Pool, Genesis: s.Genesis(), Progress: s.Progress, Terms: s.Terms, FirstUnreadable: s.firstUnreadable,
 		Cancelled: keysOf(s.cancelled), Counted: keysOf(s.counted), Charged: keysOf(s.charged), Revoked: keysOf(s.revoked),
 	}
 	saved.Count, saved.Pages = s.Count(), make([]savedPage, s.validators.pages.size)
@@ -141,7 +143,7 @@ func RestoreBeside(shelf *Shelf, definition manifest.PoolDefinition, genesis uin
 	case saved.Genesis != s.Genesis() && saved.Progress.Time != 0: // no record before genesis depends on its time
 		return nil, errors.New("the snapshot goes by another genesis time")
 	}
-	s.Progress, s.revoked = saved.Progress, setOf(saved.Revoked)
+	s.Progress, s.revoked, s.firstUnreadable = saved.Progress, setOf(saved.Revoked), saved.FirstUnreadable
 	s.cancelled, s.counted, s.charged = setOf(saved.Cancelled), setOf(saved.Counted), setOf(saved.Charged)
 	if err := s.validators.restore(saved, shelf); err != nil {
 		return nil, err

@@ -14,8 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// Version is the latest version of the fold that this build has. Every pool begins with version 1.
-const Version = 1
+// Version is the latest version of the fold that this build has. A pool begins with the one that its definition names.
+const Version = manifest.FoldVersion
 
 // State is what a lane's first records fold to. Nothing in it ever changes, and nobody may change what it points to:
 // each record makes a new State, which shares nearly all with this one.
@@ -32,6 +32,9 @@ type State struct {
 
 	verifier    *Verifier // may be nil
 	unexplained bool      // see Unexplained
+
+	// firstUnreadable is the record after the one that has raised the version from 1, void or not. It is nil until then.
+	firstUnreadable *Progress
 
 	validators validators
 	cancelled  set          // mandates
@@ -50,7 +53,7 @@ type Progress struct {
 
 // Terms is all that the log says of the pool as a whole.
 type Terms struct {
-	Version uint32 `codec:"1,fold_version"` // 1, until a mandate raises it
+	Version uint32 `codec:"1,fold_version"` // the definition's, until a mandate raises it
 	// OldEnd is the last entry of the old log, or zero for a pool that began on the chain.
 	OldEnd manifest.Digest `codec:"2,old_log_end"`
 	// Opened says that the lane is the pool's log. Until then, the state is that of the reader's own copy of the old log.
@@ -98,7 +101,7 @@ func New(definition manifest.PoolDefinition, genesis uint32) (*State, error) {
 // FirstTerms returns the terms with which a pool began.
 func FirstTerms(definition *manifest.PoolDefinition) Terms {
 	return Terms{
-		Version:     1,
+		Version:     max(definition.FoldVersion, 1),
 		Opened:      !definition.HasOldLog(),
 		LastMandate: definition.ID(),
 		Guardian:    definition.Guardian,

@@ -14,7 +14,7 @@ func (k *Keys) Records(capacity int) (map[cluster.OperatorID]manifest.OperatorRe
 	for _, o := range k.Cluster.Operators() {
 		record := manifest.OperatorRecord{ID: o.ID, Name: fmt.Sprint("operator-", o.ID), Network: k.Cluster.Network, Address: o.Address, Capacity: capacity}
 		var err error
-		if records[o.ID], err = record.Sign(k.Secrets[o.ID].Identity); err != nil {
+		if records[o.ID], err = record.OfThisBuild().Sign(k.Secrets[o.ID].Identity); err != nil {
 			return nil, err
 		}
 	}

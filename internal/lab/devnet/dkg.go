@@ -49,6 +49,7 @@ func createPool(job Job, network duty.Network, all manifest.Roster) (manifest.Po
 		records = append(records, all[cluster.OperatorID(id)])
 	}
 	return folder.Init(dir, folder.InitOptions{
+		FirstFold: job.EarlyPool,
 		Definition: manifest.PoolDefinition{
 			Name:       "devnet",
 			Network:    network,

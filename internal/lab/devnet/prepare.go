@@ -38,6 +38,7 @@ type Job struct {
 	DKG        bool      // the operators make the keys; else a dealer does
 	Serve      bool      // Run also serves the pool's page; this takes a DKG
 	Virtual    bool      // a Stage runs it, whose network can cut a route
+	EarlyPool  bool      // the pool's log begins with version 1, as one that v0.3.1 has made
 	Out        io.Writer // for progress
 
 	OperatorsFrom string // the folder with the programs that Run's operators run, unless it is empty

@@ -6,6 +6,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/dealer"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
@@ -15,6 +16,9 @@ import (
 const viewingTime = 50 * time.Millisecond
 
 func (p *process) noteStart(start recovery.Start) {
+	if p.plan.Seed%5 != 0 { // in the others, v0.3.1 can still read the pool's log
+		p.After(0, func() { p.driver.HearOldReaders(dealer.Pool, slashing.OldReaders{ReadNothing: true}) })
+	}
 	if p.checkStart(start); start.Number > 1 {
 		p.greet()
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/audit"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -120,7 +119,6 @@ events:
 // Finality stops before the switch is final, so nobody hands over, and the keys stay with their members.
 func TestACommitteeThatRestartsWhileItsSwitchIsOverdueSignsOn(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M185", "duties of slots 48 to 55 landed, want all")
 	virtual.Run(t, apart("{at: 8, do: no_finality}"), func(n *virtual.Network) {
 		n.RunTo(2)
 		n.Pool.DieAtSwitch(moveTo(n, 5, 6, 7, 8))

@@ -48,6 +48,8 @@ type Options struct {
 	NoKeepers, SpareKeepers bool
 	// TPMs gives every operator a TPM, whatever the scenario says.
 	TPMs bool
+	// EarlyPool has the pool's log begin with version 1, as one that v0.3.1 has made.
+	EarlyPool bool
 	// Before is called before any operator starts.
 	Before func(*Network)
 	// Allow lists the rules of the audit that the run may break. Any other finding fails the test.
@@ -74,7 +76,7 @@ func Run(t *testing.T, options Options, script func(*Network)) *audit.Result {
 	synctest.Test(t, func(t *testing.T) {
 		n.T = t
 		defer n.shutDown()
-		n.prepare(cmp.Or(options.Nodes, 1))
+		n.prepare(cmp.Or(options.Nodes, 1), options.EarlyPool)
 		if options.Before != nil {
 			options.Before(n)
 		}

@@ -3,6 +3,7 @@ package driver
 import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 )
 
 // checkStart has each start checked once, as soon as it is placed.
@@ -17,5 +18,12 @@ func (d *Driver) checkStart() {
 func (d *Driver) HearView(view recovery.View) {
 	if d.Running() {
 		d.step(engine.Viewed{View: view})
+	}
+}
+
+// HearOldReaders takes how far v0.3.1 can read a pool's final log. It is for after a Folder's CheckStart.
+func (d *Driver) HearOldReaders(pool [32]byte, old slashing.OldReaders) {
+	if d.Running() {
+		d.step(engine.OldReaders{Pool: pool, OldReaders: old})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -108,7 +109,10 @@ func (j *Judge) rehearse(log *poolstate.State, name keyapi.GenerationName) error
 		}
 	}
 	ending := sharedb.GenerationName{Pool: log.Pool, PublicKey: v.PublicKey, Generation: name.Generation}
-	return j.decide(c, ending, manifest.Digest{}, j.env.Host.CheckSigningLimit)
+	if err := j.decide(c, ending, manifest.Digest{}, j.env.Host.CheckSigningLimit); !errors.Is(err, slashing.ErrSealed) {
+		return err
+	}
+	return nil // a seal ends with its epoch, long before a new switch is due
 }
 
 // accept ends a generation at the watermark of the epoch after now, and reports whether the vault has changed.

@@ -15,6 +15,8 @@ import (
 
 // InitOptions is what a new pool needs.
 type InitOptions struct {
+	// FirstFold has the log begin with version 1, whatever the operators read. It is for tests of an upgrade.
+	FirstFold bool
 	// Definition has no hot key yet.
 	Definition manifest.PoolDefinition
 	// GuardianFile, if set, is where Init makes the guardian's only key. Otherwise the definition names the guardian.
@@ -84,6 +86,9 @@ func Init(dir string, options InitOptions) (manifest.PoolDefinition, error) {
 	}
 
 	definition := options.Definition
+	if !options.FirstFold {
+		definition = definition.WithLatestFold()
+	}
 	if len(definition.Operators) < fewestOperators {
 		return none, errors.New("a pool needs four operators, which is the smallest committee")
 	}

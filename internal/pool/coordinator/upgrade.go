@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/logcopy"
+)
+
+// Upgrade raises the log to this build's version, after the pool's delay. It refuses while an operator may be unable to read on.
+func (p *Pool) Upgrade(ctx context.Context) error {
+	c := p.newCommand(ctx)
+	if err := c.read(); err != nil {
+		return err
+	}
+	if c.State().Version < poolstate.Version {
+		if err := c.checkAllUpgraded(); err != nil {
+			return err
+		}
+	}
+	err := p.orderDelayed(ctx, func() (mandate.Order, error) { return mandate.Order{Version: new(uint32(poolstate.Version))}, nil })
+	if err != nil || p.State().Version < poolstate.Version || p.State().HasShutOutOldReaders() {
+		return err
+	}
+	// v0.3.1 takes the log for whole until it meets a record that it cannot read.
+	if c, err = p.begin(ctx); err != nil {
+		return err
+	}
+	if err := c.sendMemos("the first record of the new version", logcopy.Memo{}); err != nil {
+		return err
+	}
+	return c.read()
+}
+
+func (c *command) checkAllUpgraded() error {
+	c.rollCall()
+	var names []string
+	for _, id := range c.serving() {
+		if !c.versions.IsUpgraded(id) {
+			names = append(names, c.State().Operators[id].Name)
+		}
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("%s run an earlier release or do not answer, so nothing was changed. An earlier release could read the log "+
+			"no further: have them upgrade, or retire them with `splitkey pool replace`", strings.Join(names, ", "))
+	}
+	return nil
+}
