@@ -57,7 +57,7 @@ type Config struct {
 	Sockets sockets.Network
 	Timeout time.Duration // the time scale of waits and retries
 	Peers   int           // how many the operator is about to link to
-	// Linking reports whether the operator has yet to try some of those. It may be nil.
+	// Linking reports whether dials of those are due, and wait for a processor. It may be nil.
 	Linking func() bool
 	Notes   Notes
 	Log     *slog.Logger // nil discards

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/wait"
@@ -19,6 +20,8 @@ const (
 	// We hold back from forwarders for one Config.Timeout for so many peers, and for maxHoldTimeouts at most.
 	peersPerTimeout = 256
 	maxHoldTimeouts = 2
+	// The others' dials are spread, so a few callers take so long. Until then only a dial of ours opens lines.
+	callersTimeouts = 2
 	// While our own dials wait for a processor, lines would only add to its work. That holds us back for longestLinking at most.
 	longestLinking = 2 * time.Minute
 )
@@ -27,7 +30,8 @@ const (
 type outset struct {
 	hold      time.Duration
 	holdEnded chan struct{} // nil if there is no hold
-	dialled   chan struct{} // closed once every peer has been tried; nil if there is no hold
+	dialled   chan struct{} // closed once no due dial waits; nil if there is no hold
+	hasWaited atomic.Bool   // for callers, after the hold
 	callers   map[Key]bool  // guarded by the mutex of the reach
 }
 
@@ -48,11 +52,13 @@ func (n *Node) beginOutset() {
 		close(o.dialled)
 		wait.Sleep(n.ctx, max(o.hold-took, took/2)) // if dials were slow, so are their handshakes, and the test
 		close(o.holdEnded)
+		wait.Sleep(n.ctx, callersTimeouts*n.Timeout-max(o.hold, took*3/2))
+		o.hasWaited.Store(true)
 		wait.Signal(n.changed)
 	})
 }
 
-// awaitDials returns, once every peer has been tried, how long that took.
+// awaitDials returns, once no due dial waits, how long that took.
 func (n *Node) awaitDials() time.Duration {
 	began := time.Now()
 	for n.Linking != nil && n.Linking() && time.Since(began) < longestLinking {
@@ -94,6 +100,14 @@ func (r *reach) heldBack() <-chan struct{} {
 	}
 }
 
+// keepsLines reports whether we keep lines for whoever may seek us there.
+func (n *Node) keepsLines() bool {
+	r := &n.reach
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return n.Hidden() && (r.moved || r.last.Asked > 0 || r.outset.holdEnded == nil || r.outset.hasWaited.Load())
+}
+
 var (
 	errHeldBack = errors.New("not tried so soon after our start")
 	errFound    = errors.New("not tried, since we can be called")
@@ -121,7 +135,10 @@ func (n *Node) awaitCalm() bool {
 	if r.outset.dialled != nil && !wait.ForSignal(n.ctx, r.outset.dialled) {
 		return false
 	}
-	pause := max(0, r.outset.hold/2-time.Since(began)) // so that the test can end within the hold
+	var pause time.Duration
+	if r.outset.dialled != nil {
+		pause = max(0, 2*callersTimeouts*n.Timeout-time.Since(began))
+	}
 	for before := 0; wait.Sleep(n.ctx, jitter(pause)); pause = n.silenceTime() {
 		callers := r.firstCallers()
 		if callers > smallPool { // so many are hardly all in our house, and the pool has much else to do

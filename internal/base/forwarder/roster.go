@@ -213,7 +213,7 @@ func (n *Node) keepLines() {
 	var pingedAt time.Time
 	for {
 		var again <-chan time.Time
-		forwarding := n.Hidden() && n.reach.heldBack() == nil || n.roster.demands.Load() > 0 || n.tunnels.Tunnels() > 0
+		forwarding := n.keepsLines() || n.roster.demands.Load() > 0 || n.tunnels.Tunnels() > 0
 		if forwarding || n.roster.checking.Load() {
 			if time.Since(pingedAt) >= n.Timeout {
 				pingedAt = time.Now()

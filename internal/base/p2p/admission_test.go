@@ -163,7 +163,11 @@ func TestMutePeersDoNotUseUpTheDials(t *testing.T) {
 	for id := range ID(10) {
 		peers = append(peers, newNode(t, 2+id).run(listed(1, nowhere)).entry())
 	}
-	a.run(peers...).awaitLinks(10)
+	a.run(peers...)
+	for _, p := range peers { // the mute ones first
+		a.Send(p.ID, []byte("vote"))
+	}
+	a.awaitLinks(10)
 }
 
 func TestOnlyANeighbouringVersionIsTaken(t *testing.T) {

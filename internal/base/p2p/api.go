@@ -62,6 +62,9 @@ type Config struct {
 	// HasTime reports whether a frame could bear it if its loss were repaired half a second later than usual.
 	// That saves acknowledgements. It must not block. With nil, no frame could.
 	HasTime func(frame []byte) bool
+	// CanWait reports whether a frame for a peer with no link can wait until the peer is needed, or has its turn.
+	// Any other frame makes the dial due. It must not block. With nil, no frame can.
+	CanWait func(frame []byte) bool
 	// Fellows returns up to so many peers that share a committee with a peer, and so have links to it. Where a route is
 	// broken, a link goes through those. It must not block, or call the links. With nil, no link goes through a peer,
 	// and none through us.
@@ -93,9 +96,9 @@ type Links interface {
 	// Knows reports whether a peer has a link, and has announced one of the NewTags. It never waits.
 	// The peer may come back as another release at any time, so ask for each use.
 	Knows(peer ID, tag byte) bool
-	// WaitingDials counts the dials that are due, and wait for our processor.
-	WaitingDials() int
-	// Need says that a peer's link is needed at a time. Of the waiting dials, those that are needed soonest go first.
+	// WaitingDials counts the dials that are due and wait for our processor, and all that wait with no failure before them.
+	WaitingDials() (due, untried int)
+	// Need says that a peer's link is needed at a time. If it has none, it is dialled well before, and ahead of the others.
 	Need(peer ID, at time.Time)
 	Stats() Stats
 	Close() error

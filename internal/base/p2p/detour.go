@@ -47,18 +47,18 @@ type detour struct {
 }
 
 // worthSeeking is asked after a failed dial. It needs p.mu held.
-func (p *peer) worthSeeking(failure error) bool {
-	d, n := &p.dialler, p.network
+func (p *peer) worthSeeking(t *ticket, failure error) bool {
+	d, n := &p.dials, p.network
 	switch {
 	case p.passive, errors.Is(failure, errCrossed):
 		return false
 	case n.hidden():
-		return d.failures >= doubtAfter // the forwarders come first: they carry more, and every hidden peer is there
+		return d.failures >= doubtAfter && t.wasDue // the forwarders come first: they carry more, and every hidden peer is there
 	case d.refused, d.slowHello:
 		// Its machine has answered. But so does a firewall, or whoever has taken over its address.
-		return time.Since(p.sentAt) < 2*n.timeout
+		return p.isWanted()
 	}
-	return true
+	return t.wasDue || d.failures == 2 // one silence may come from a crowded path
 }
 
 // seek looks for a peer through others, unless we have lately done so. It needs p.mu held.
@@ -121,7 +121,7 @@ func (p *peer) onFound() {
 	p.reviewLinks()
 	d.dialling = true
 	go func() {
-		err := p.connectBy(throughFellows, new(atomic.Int32))
+		err := p.connectBy(throughFellows, new(attempt))
 		p.network.log.Debug("tried a detour", "peer", p.ID, "error", err)
 		p.mu.Lock()
 		defer p.mu.Unlock()

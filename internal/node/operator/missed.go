@@ -29,7 +29,7 @@ func (o *operator) keepPeersTold(ctx context.Context) {
 			o.stamps.NoteTwin() // the twin writes plans that our disk lacks
 		}
 		fitness := observed.Fitness()
-		if !fitness.Sound || o.links.WaitingDials() > manyDials {
+		if _, untried := o.links.WaitingDials(); !fitness.Sound || untried > manyDials {
 			// The peers then count on us for nothing, and need not hear of each link that comes up.
 			fitness.Sound, fitness.Unlinked = false, nil
 		}

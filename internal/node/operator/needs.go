@@ -2,6 +2,7 @@ package operator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -10,16 +11,13 @@ import (
 
 // orderDials has the links come up in the order in which duties need them.
 func (o *operator) orderDials(duties []duty.Duty) {
-	if o.links.WaitingDials() == 0 {
-		return
-	}
 	chain, seats := o.Chain(), o.driver.InService()
-	now := o.Now()
+	now, linksNow := o.Now(), time.Now()
 	for _, d := range duties {
 		// Nothing is signed in the slot of a start.
 		if v, start := seats.During(d.Validator, chain.EpochOf(d.Slot)), chain.Start(d.Slot); v != nil && start.After(now) {
 			for _, member := range v.Operators {
-				o.links.Need(p2p.ID(member), start)
+				o.links.Need(p2p.ID(member), linksNow.Add(start.Sub(now)))
 			}
 		}
 	}
@@ -43,5 +41,11 @@ func (o *operator) fellowsOf(peer p2p.ID, most int) (fellows []p2p.ID) {
 	return fellows
 }
 
-// isLinking reports whether we have yet to try some of our peers.
-func (o *operator) isLinking() bool { return !o.opened.Load() || o.links.WaitingDials() > 0 }
+// isLinking reports whether dials that are due wait for our processor.
+func (o *operator) isLinking() bool {
+	if !o.opened.Load() {
+		return true
+	}
+	due, _ := o.links.WaitingDials()
+	return due > 0
+}

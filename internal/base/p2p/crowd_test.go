@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -99,34 +98,6 @@ func TestLongDeadPeersDoNotHoldUpOneThatWasBrieflySilent(t *testing.T) {
 		time.Sleep(5 * realTimeout / 2)
 		if c.Stats().Linked != 1 {
 			t.Error("the peer is not linked again")
-		}
-	})
-}
-
-// roundsFor returns in how many rounds the window lets 600 redials through, if each brings a link after some time.
-func roundsFor(took time.Duration) int {
-	r := redials{timeout: realTimeout, window: leastRedials}
-	began := time.Now()
-	var all sync.WaitGroup
-	for range 600 {
-		all.Go(func() {
-			leave := r.enter(context.Background(), 1)
-			time.Sleep(took)
-			leave(redialLinked)
-		})
-	}
-	all.Wait()
-	return int(time.Since(began) / took)
-}
-
-func TestTheWindowWidensOnlyForQuickLinks(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		if rounds := roundsFor(realTimeout / 2); rounds > 4 {
-			t.Errorf("quick links took %d rounds", rounds)
-		}
-		if rounds := roundsFor(2 * realTimeout); rounds < 600/leastRedials {
-			t.Errorf("slow links took only %d rounds", rounds)
 		}
 	})
 }
