@@ -124,15 +124,22 @@ func (d PoolDefinition) Sign(hotKey ed25519.PrivateKey) (PoolDefinition, error) 
 }
 
 // Verify returns why a definition is malformed, or not as its pool signed it.
-func (d PoolDefinition) Verify() error {
-	if !d.HotKey.Signed(d.ID(), d.Signature) {
+func (d PoolDefinition) Verify() error { return d.verify(func(Digest) bool { return false }) }
+
+func (d PoolDefinition) verify(wasVerified func(pool Digest) bool) error {
+	id := d.ID()
+	if !d.HotKey.Signed(id, d.Signature) {
 		return errors.New("the definition is not as its pool signed it: ask for a new copy")
 	}
 	if err := cmp.Or(d.CheckTerms(), d.Guardian.Check(d.HotKey)); err != nil {
 		return err
 	}
+	check := OperatorRecord.Verify
+	if wasVerified(id) {
+		check = OperatorRecord.checkForm
+	}
 	faults := make([]error, len(d.Operators))
-	fanout.Cores(len(faults), func(i int) { faults[i] = d.CheckRecord(d.Operators[i]) })
+	fanout.Cores(len(faults), func(i int) { faults[i] = d.checkRecord(d.Operators[i], check) })
 	operators, taken := Roster{}, map[any]bool{}
 	for i, record := range d.Operators {
 		if faults[i] == nil && (taken[record.ID] || taken[record.Identity] || taken[record.Name]) {
@@ -175,7 +182,11 @@ func (d PoolDefinition) CheckTerms() error {
 
 // CheckRecord returns why an operator with this record cannot serve the pool.
 func (d PoolDefinition) CheckRecord(record OperatorRecord) error {
-	if err := record.Verify(); err != nil {
+	return d.checkRecord(record, OperatorRecord.Verify)
+}
+
+func (d PoolDefinition) checkRecord(record OperatorRecord, check func(OperatorRecord) error) error {
+	if err := check(record); err != nil {
 		return err
 	}
 	if record.Network != d.Network {
@@ -187,6 +198,19 @@ func (d PoolDefinition) CheckRecord(record OperatorRecord) error {
 // LoadPoolDefinition reads and verifies a definition.
 func LoadPoolDefinition(path string) (PoolDefinition, error) {
 	return loadVerified(path, poolDefinitionFormat)
+}
+
+// ReloadPoolDefinition is LoadPoolDefinition for a reader that may have verified the definition before, as wasVerified
+// tells by the pool's id. The id covers the founders' signatures, so those are then not checked again.
+func ReloadPoolDefinition(path string, wasVerified func(pool Digest) bool) (PoolDefinition, error) {
+	definition, err := Load(path, poolDefinitionFormat)
+	if err != nil {
+		return PoolDefinition{}, err
+	}
+	if err := definition.verify(wasVerified); err != nil {
+		return PoolDefinition{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return *definition, nil
 }
 
 // ParsePoolDefinition verifies and returns the definition in a text form that came from a stranger.

@@ -104,6 +104,14 @@ func (r OperatorRecord) digest() Digest { return SignedDigest(OperatorRecordForm
 
 // Verify returns why a record is malformed, or not as its operator signed it.
 func (r OperatorRecord) Verify() error {
+	err := r.checkForm()
+	if err == nil && !r.Identity.Signed(r.digest(), r.Signature) {
+		return fmt.Errorf("the record of %s is not as its operator signed it: ask for a new copy", r.Name)
+	}
+	return err
+}
+
+func (r OperatorRecord) checkForm() error {
 	err := errors.Join(CheckName(r.Name), checkConfirmedSpec(r.ConfirmedSpec))
 	for key, value := range r.Labels {
 		err = errors.Join(err, CheckLabel(key, value))
@@ -122,8 +130,6 @@ func (r OperatorRecord) Verify() error {
 		return fmt.Errorf("a capacity of %d is below zero", r.Capacity)
 	case len(r.Labels) > maxLabels:
 		return fmt.Errorf("an operator record has at most %d labels", maxLabels)
-	case !r.Identity.Signed(r.digest(), r.Signature):
-		return fmt.Errorf("the record of %s is not as its operator signed it: ask for a new copy", r.Name)
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func checkSlotsStay(dir string, contents *sharedb.Contents, earlier, record mani
 	if spec.IsZero() || len(held) == 0 {
 		return nil
 	}
-	pools, err := definitionsIn(dir)
+	pools, err := definitionsIn(dir, held)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func CheckDowntime(dir string) error {
 	if err != nil {
 		return err
 	}
-	pools, err := definitionsIn(dir)
+	pools, err := definitionsIn(dir, nil)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,8 @@ type storedPool struct {
 }
 
 // definitionsIn returns those of the pools that a folder serves, or has stopped serving. No release signs by a damaged one.
-func definitionsIn(dir string) (pools []storedPool, _ error) {
+// Those of the held pools were verified before we took a share.
+func definitionsIn(dir string, held map[manifest.Digest]bool) (pools []storedPool, _ error) {
 	entries, err := os.ReadDir(filepath.Join(dir, PoolsDir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -106,7 +107,7 @@ func definitionsIn(dir string) (pools []storedPool, _ error) {
 		if filepath.Ext(strings.TrimSuffix(path, logkeeper.StoppedSuffix)) != ".json" {
 			continue
 		}
-		if definition, err := manifest.LoadPoolDefinition(path); err == nil {
+		if definition, err := manifest.ReloadPoolDefinition(path, func(id manifest.Digest) bool { return held[id] }); err == nil {
 			pools = append(pools, storedPool{definition, path})
 		}
 	}

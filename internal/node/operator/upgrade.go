@@ -75,7 +75,7 @@ func checkNoLogIsOrphaned(dir string) error {
 	if !isOfEarlierRelease(dir) {
 		return nil
 	}
-	pools, err := definitionsIn(dir)
+	pools, err := definitionsIn(dir, nil)
 	if err != nil {
 		return err
 	}
