@@ -168,7 +168,7 @@ type rollCall struct {
 	ready map[uint32]bool
 }
 
-// hostIdentity names a host. It opens the host's journal, and the host sends it to the chain once its operators have all their links.
+// hostIdentity names a host. It opens the host's journal, and the host sends it to the chain once its operators have had time to link.
 type hostIdentity struct {
 	Run       duty.Root `json:"run"`
 	Operators Range     `json:"operators"`

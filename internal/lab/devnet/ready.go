@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/chain"
@@ -16,6 +16,11 @@ import (
 const (
 	requestTimeout   = 5 * time.Second
 	progressInterval = 3 * time.Second
+	// pollPerLink spares the operators: a status names each link that is lacking.
+	pollPerLink = 10 * time.Microsecond
+	// A run need not wait for every link: operators dial those first that their duties need. But the links that are left
+	// come up during the measured slots, so a host waits while they come quickly: a tenth of them in linkPatience.
+	linkPatience = 20 * time.Second
 )
 
 // runWhenAllUp waits until every operator answers, and then calls the hook, if there is one.
@@ -23,8 +28,8 @@ func (h *host) runWhenAllUp(ctx context.Context) error {
 	if h.whenAllUp == nil {
 		return nil
 	}
-	up := make([]bool, h.Operators.Last+1)
-	for began := time.Now(); h.countLinks(ctx, up).ready < len(h.members); {
+	up := make([]int, h.Operators.Last+1)
+	for began := time.Now(); h.countLinks(ctx, up).up < len(h.members); {
 		if time.Since(began) > h.Timeout {
 			return fmt.Errorf("not all operators have started after %v. See %s", h.Timeout, h.path(logsDir))
 		}
@@ -35,22 +40,24 @@ func (h *host) runWhenAllUp(ctx context.Context) error {
 	return h.whenAllUp(ctx, h)
 }
 
-// awaitStart tells the chain once every link of the host's operators is up, and returns when slot 0 begins.
+// awaitStart tells the chain once the host's operators are up and have had time to link, and returns when slot 0 begins.
 func (h *host) awaitStart(ctx context.Context) (time.Time, error) {
 	client := chain.NewClient(h.setup.Chain)
-	linked := make([]bool, h.Operators.Last+1)
+	linked := make([]int, h.Operators.Last+1)
 	var best linkCount
+	var patience patience
 	moved, shown := time.Now(), time.Now()
 	for {
 		count := h.countLinks(ctx, linked)
-		if count.ready > best.ready || count.links > best.links {
+		if count.up > best.up || count.up == best.up && count.lacking < best.lacking {
 			best, moved = count, time.Now()
 		}
-		zero, known, err := h.askChain(ctx, client, count.ready == len(h.members))
+		ready := count.up == len(h.members) && patience.hasEnded(count, time.Now())
+		zero, known, err := h.askChain(ctx, client, ready)
 		if known {
 			return zero, nil
 		}
-		state := fmt.Sprintf("%d of %d operators have all their links", count.ready, len(h.members))
+		state := fmt.Sprintf("%d of %d operators are up, with %d of %d links", count.up, len(h.members), count.links-count.lacking, count.links)
 		if err != nil {
 			state += fmt.Sprintf("; %v", err)
 		}
@@ -61,7 +68,7 @@ func (h *host) awaitStart(ctx context.Context) (time.Time, error) {
 			say(h.Out, "Waiting: %s", state)
 			shown = time.Now()
 		}
-		if err := machine.SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
+		if err := machine.SleepUntil(ctx, time.Now().Add(pollInterval+time.Duration(count.lacking)*pollPerLink)); err != nil {
 			return zero, err
 		}
 	}
@@ -86,27 +93,44 @@ func startTime(ctx context.Context, client *chain.Client) (zero time.Time, known
 }
 
 type linkCount struct {
-	ready int   // operators with all their links
-	links int64 // of the others
+	up             int // operators
+	links, lacking int // of those, each link once for each end
 }
 
-// countLinks asks the operators that are not yet marked as linked, and marks those that now are.
-func (h *host) countLinks(ctx context.Context, linked []bool) (count linkCount) {
-	var links atomic.Int64
+// patience is a host's wait for links.
+type patience struct {
+	lacking int // at the last moment of progress
+	since   time.Time
+	ended   bool
+}
+
+func (p *patience) hasEnded(count linkCount, now time.Time) bool {
+	if p.since.IsZero() || p.lacking-count.lacking >= max(count.links/10, 1) {
+		p.lacking, p.since = count.lacking, now
+	}
+	p.ended = p.ended || count.lacking == 0 || now.Sub(p.since) >= linkPatience
+	return p.ended
+}
+
+// countLinks does not ask an operator again that has had all its links. linked has one more than their number, by its id.
+func (h *host) countLinks(ctx context.Context, linked []int) (count linkCount) {
+	var mu sync.Mutex
 	_ = inParallel(ctx, h.Operators, func(id uint32) error {
-		if !linked[id] {
+		links, lacking := linked[id]-1, 0
+		if links < 0 {
 			its, err := h.members[id].status(ctx)
-			links.Add(int64(its.Links.Linked))
-			linked[id] = err == nil && its.Links.Linked == its.Links.Peers // an error is one that is not up yet
+			if err != nil {
+				return nil //nolint:nilerr // it is not up yet
+			}
+			if links, lacking = its.Links.Peers, its.Links.Peers-its.Links.Linked; lacking == 0 {
+				linked[id] = links + 1
+			}
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		count = linkCount{count.up + 1, count.links + links, count.lacking + lacking}
 		return nil
 	})
-	for _, all := range linked {
-		if all {
-			count.ready++
-		}
-	}
-	count.links = links.Load()
 	return count
 }
 
