@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -21,13 +22,22 @@ func prepareCommand() *cobra.Command {
 	chain := cmd.Flags().String("chain", "", "where the chain will listen")
 	hosts := cmd.Flags().StringSlice("host", nil, "a machine and its operators, such as alpha=1-75; once for each")
 	basePort := cmd.Flags().Int("base-port", 9000, "operator i listens on this port plus i")
-	require(cmd, "chain", "host")
+	machines := cmd.Flags().StringSlice("spread", nil, "in place of --host: like machines, such as alpha,beta, which get about as much work each")
+	require(cmd, "chain")
+	cmd.MarkFlagsOneRequired("host", "spread")
+	cmd.MarkFlagsMutuallyExclusive("host", "spread")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		job, err := readJob(args[0])
 		if err != nil {
 			return err
 		}
-		var placements []devnet.Placement
+		placements, err := devnet.Spread(job.Plan, *machines)
+		if err != nil {
+			return err
+		}
+		for _, p := range placements {
+			_, _ = fmt.Fprintf(job.Out, "%s has operators %v\n", p.Host, p.Operators)
+		}
 		for _, text := range *hosts {
 			name, ids, _ := strings.Cut(text, "=")
 			operators, err := devnet.ParseRange(ids)
@@ -102,10 +112,21 @@ operator can touch it, and carries on with the faults. The chain's machine must 
 	cmd.Flags().StringVar(&cfg.Record, "record", "", "the folder for this host's part of the record, which a power cut must not harm")
 	cmd.Flags().StringVar(&cfg.Depot, "depot", "", "HOST:PORT of a depot: fetch DIR from it if there is none, and send it the record")
 	cmd.Flags().DurationVar(&cfg.Timeout, "timeout", 10*time.Minute, "how long to wait for the other machines")
-	require(cmd, "operators", "data", "record")
+	machine := cmd.Flags().String("machine", "", "in place of --operators: run those that the depot has for the machine of this name")
+	require(cmd, "data", "record")
+	cmd.MarkFlagsOneRequired("operators", "machine")
+	cmd.MarkFlagsMutuallyExclusive("operators", "machine")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		cfg.Dir, cfg.Out = args[0], cmd.OutOrStdout()
-		if cfg.Operators, err = devnet.ParseRange(*operators); err != nil {
+		switch {
+		case *machine == "":
+			cfg.Operators, err = devnet.ParseRange(*operators)
+		case cfg.Depot == "":
+			err = errors.New("--machine needs --depot")
+		default:
+			cfg.Operators, err = cfg.AskRange(cmd.Context(), *machine)
+		}
+		if err != nil {
 			return err
 		}
 		if cfg.Programs, err = findPrograms(); err != nil {

@@ -74,7 +74,7 @@ func newCommand() *cobra.Command {
 	}
 	cobra.EnableCommandSorting = false
 	root.AddCommand(runCommand(), auditCommand(), soakCommand(), interopCommand(), chainCommand(), depositCommand(), sendCommand(), elsewhereCommand(), departCommand(), validatorsCommand(),
-		prepareCommand(), depotCommand(), keysCommand(), hostCommand(), gatherCommand(), operatorCommand(),
+		pathCommand(), prepareCommand(), depotCommand(), keysCommand(), hostCommand(), gatherCommand(), operatorCommand(),
 		cli.VersionCommand("keeper "+keeper.Protocol)) // a worker asks that before `splitkey restart` ends it
 	for _, cmd := range root.Commands() {
 		check := cmd.Args

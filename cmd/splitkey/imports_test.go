@@ -46,7 +46,7 @@ var labOrder = []string{
 	"cmd/devnet",
 
 	"lab/interop", "lab/mutants", "lab/virtual", "lab/reconcile", "lab/released", "lab/devnet", "lab/devnet/machine",
-	"lab/devnet/parcel", "lab/packets", "lab/softtpm", "lab/tekuproxy", "lab/histories", "lab/sim", "lab/memdisk",
+	"lab/devnet/parcel", "lab/pathcheck", "lab/packets", "lab/softtpm", "lab/tekuproxy", "lab/histories", "lab/sim", "lab/memdisk",
 	"lab/adversary", "lab/cheat", "lab/repeater", "lab/faults", "lab/dealer", "lab/chain", "lab/ledger", "lab/uplink",
 	"lab/memnet", "lab/report", "lab/audit", "lab/record", "lab/builders", "lab/scenario", "lab/ethspec", "lab/testrun", "lab/catalog",
 	"lab/known", "lab/oldlog", "lab/earner", "lab/testpool", "lab/samples", "lab/reference", "lab/allocation",

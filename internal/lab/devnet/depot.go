@@ -42,6 +42,7 @@ func Depot(ctx context.Context, dir string, listener net.Listener, out io.Writer
 	d := &depot{dir: dir, setup: s, out: out, full: make(chan struct{}, 1), received: map[Range]bool{}}
 	d.freshVaults = map[uint32]bool{}
 	mux := http.NewServeMux()
+	mux.HandleFunc("GET /machines/{name}", d.handOutRange)
 	mux.Handle("GET /hosts/{operators}", d.handler(d.handOut))
 	mux.Handle("PUT /hosts/{operators}", d.handler(d.takeIn))
 	mux.Handle("GET /hosts/{operators}"+vaultsPath, d.handler(d.handOutVaults))
@@ -131,13 +132,17 @@ func (cfg HostConfig) handIn(ctx context.Context, s *setup) error {
 	return cfg.callDepot(ctx, http.MethodPut, "?run="+s.ID.String(), body, func(io.Reader) error { return nil })
 }
 
-func (cfg HostConfig) callDepot(ctx context.Context, method, suffix string, body io.Reader, read func(io.Reader) error) (err error) {
+func (cfg HostConfig) callDepot(ctx context.Context, method, suffix string, body io.Reader, read func(io.Reader) error) error {
+	return cfg.callDepotAt(ctx, method, fmt.Sprintf("/hosts/%v%s", cfg.Operators, suffix), body, read)
+}
+
+func (cfg HostConfig) callDepotAt(ctx context.Context, method, path string, body io.Reader, read func(io.Reader) error) (err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("the depot: %w. See that `devnet depot` runs at %s, and give this command again", err, cfg.Depot)
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("http://%s/hosts/%v%s", cfg.Depot, cfg.Operators, suffix), body)
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+cfg.Depot+path, body)
 	if err != nil {
 		return err
 	}

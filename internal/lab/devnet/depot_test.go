@@ -23,6 +23,9 @@ func TestADepotHandsOutPartsAndTakesInRecords(t *testing.T) {
 
 	for i, want := range [][]uint32{{1, 2, 7}, {3, 4}, {1, 5, 6, 7}} {
 		cfg := HostConfig{Dir: filepath.Join(t.TempDir(), "run"), Operators: hosts[i].Operators, Record: t.TempDir(), Depot: listener.Addr().String(), Out: io.Discard}
+		if told := ok(cfg.AskRange(t.Context(), hosts[i].Host)); told != cfg.Operators {
+			t.Errorf("%s is told to run %v", hosts[i].Host, told)
+		}
 		must(t, cfg.fetch(t.Context()))
 		var got []uint32
 		for id := range everyone(p).each {

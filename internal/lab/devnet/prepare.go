@@ -42,12 +42,13 @@ type Job struct {
 	Out        io.Writer // for progress
 
 	OperatorsFrom string // the folder with the programs that Run's operators run, unless it is empty
+	hosts         []Placement
 }
 
 // Placement puts a range of operators on a machine.
 type Placement struct {
-	Host      string
-	Operators Range
+	Host      string `json:"host"`
+	Operators Range  `json:"operators"`
 }
 
 // Prepare writes the folders for a run over several machines. Operator i listens on basePort + i.
@@ -79,6 +80,7 @@ func Prepare(ctx context.Context, job Job, chainAddress string, hosts []Placemen
 	if err != nil {
 		return err
 	}
+	job.hosts = hosts
 	return errors.Join(prepare(ctx, job, chainAddress, addresses), lock.Close())
 }
 
@@ -110,6 +112,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 		return err
 	}
 	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, DKG: job.DKG, Virtual: job.Virtual, BeganMS: began.UnixMilli()}
+	s.Hosts = job.hosts
 	_, _ = rand.Read(s.ID[:]) // never fails
 	order := dealer.Order{Network: s.network(), Addresses: addresses, Builder: s.Plan.BuilderShare > 0}
 	order.Builders = builders.Listed(&plan.Scenario)

@@ -24,7 +24,8 @@ const (
 type setup struct {
 	ID         duty.Root      `json:"id"` // the network's genesis validators root
 	Plan       *scenario.Plan `json:"plan"`
-	Chain      string         `json:"chain"` // host:port
+	Chain      string         `json:"chain"`           // host:port
+	Hosts      []Placement    `json:"hosts,omitempty"` // of a run on several machines
 	NoPartials bool           `json:"no_partials"`
 	DKG        bool           `json:"dkg"` // the operators make the keys; else a dealer has
 	Virtual    bool           `json:"virtual,omitempty"`
