@@ -134,15 +134,16 @@ func TestAPausedPeerCostsNoDetour(t *testing.T) {
 func TestAFloodThroughACarrierCostsItNoLink(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{1, tunnel.MaxPacket} {
-		inCommittee(t, 4, func(t *testing.T, c *committee) {
-			c.part(1, 2, time.Hour)
-			carrier, victim, flooder := c.nodes[3], c.nodes[2], c.nodes[4]
-			c.part(4, 1, time.Hour)
+		inCommittee(t, 6, func(t *testing.T, c *committee) {
+			carrier, victim := c.nodes[3], c.nodes[2]
+			for _, id := range []ID{2, 4, 5, 6} {
+				c.part(1, id, time.Hour)
+			}
 			before := victim.linkUps.Load()
 			frame := carriedFrame(tagPassOn, tunnel.Party{Key: victim.self.key}, make([]byte, size))
 			for range 150 {
-				for range 30 {
-					flooder.peers()[3].carry(0, frame)
+				for i := range ID(27) { // each of three flooders keeps within its own budget
+					c.nodes[4+i%3].peers()[3].carry(0, frame)
 				}
 				time.Sleep(100 * time.Millisecond)
 			}
