@@ -58,7 +58,8 @@
 //
 // The checks are listed in `internal/lab/sim/judge.go`. They include the audit's rules on eligible duties, targets and
 // sources. On a timely network, every eligible duty must land. With `own_blocks`, a block on an old parent is orphaned and
-// lost, which is excused only if over f members were faulty or lacked its true parent. The rule on heads allows no wrong
+// lost, which is excused only if over f members were faulty or lacked its true parent. So is a block that is never signed, if
+// liars and such members make a quorum. The rule on heads allows no wrong
 // head at all, but leaves out a committee in which any clock is off. The summary compares the right heads with a plain client's. Three
 // more hold each honest operator to steps of the safety argument: one plan for an epoch over all its images, no partial
 // before its slot, and no start placed too early. In a third of the seeds, no task may have work and not be due.

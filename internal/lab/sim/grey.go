@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 )
 
@@ -88,4 +89,23 @@ func (m *machine) routeDownFor(to *machine) (left time.Duration) {
 	consider(m, to, scenario.DirectionOut)
 	consider(to, m, scenario.DirectionIn)
 	return left
+}
+
+// liarsCanLockOldParent reports whether a block's committee has a liar that makes a quorum with the members whose nodes
+// lack the parent. That quorum can have the block orphaned, which LackedParent excuses. It can as well prepare such a block and
+// never sign it, since the members that know better bar it (journal/bugs/M2340.md).
+func (s *simulation) liarsCanLockOldParent(d duty.Duty) bool {
+	if d.Kind != duty.KindProposal || !s.plan.OwnBlocks {
+		return false
+	}
+	members, start := s.membersFor(d), s.world.Start(d.Slot)
+	liars, laggards := 0, 0
+	for _, id := range members {
+		if len(s.happened.Of(id).Doing(scenario.Lie).At(start.Milliseconds())) > 0 {
+			liars++
+		} else if s.world.View(id, start).Head().Block != s.world.Head(d.Slot-1) {
+			laggards++
+		}
+	}
+	return liars > 0 && 3*(liars+laggards) > 2*len(members)
 }

@@ -242,6 +242,10 @@ func (s *simulation) judgeDuty(timeline *audit.Timeline, d duty.Duty) {
 			return
 		}
 	}
+	if !landed && s.liarsCanLockOldParent(d) {
+		s.counts.Faults.add("block that liars and laggards could lock", 1)
+		return
+	}
 	// The audit excuses a large block beside a liar, for the sake of thin uplinks. These links have no limit.
 	if !s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible || class.Excuse == audit.Withheld }) {
 		return
