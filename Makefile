@@ -74,7 +74,7 @@ virtual-scenarios: ## the fault scenarios again, as whole operators in virtual t
 heads: ## our right heads beside a plain client's, on 20 seeds of mainnet's traffic in virtual time: three minutes of one core
 	@$(long)
 
-grey: ## what a pool loses under grey failures, beside plain clients, in virtual time: 40 minutes of one core
+grey: ## what a pool loses under grey failures, beside plain clients, in virtual time: 45 minutes of one core
 	go run ./bench/grey gloas izar one-faulty far
 
 migration: ## pools of the earlier releases' real programs upgrade and migrate with 256 validators each, through kills: six minutes

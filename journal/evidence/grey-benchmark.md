@@ -1,0 +1,86 @@
+# Grey failures in the lab: the keys, the plain client and the benchmark
+
+The lab's faults killed, cut off or lied. A stress test from outside showed nine cases in which machines that are only half broken cost more than a plain validator client loses. It needed proxies and firewall rules of its own, and the audit could not have seen most of the loss, since it excuses all beyond f faults.
+
+## The keys
+
+| Choice | Taken | Left, and why |
+|---|---|---|
+| Where a cut acts | On packets: the namespaces' router for real processes, `memnet` in virtual time | In the links' seam, as `isolate` does. That sees frames and not their way, so no detour could help. A wrapper of sockets would hide the TCP options that the links set |
+| A stream under a cut | It stalls both ways, and goes on at Linux's next try | Dropping the bytes breaks TLS when the cut ends, which TCP never does |
+| A flap and a frozen node | One fault for each outage, made when the plan is drawn | One fault with a period would excuse the sound time in between |
+| Whom a cut makes faulty | In each committee, the fewest members that leave the rest connected | Its `who`: that excuses committees that hold only one end, and three members for a route that only a fourth has lost. Nobody: the promise says "and the rest connected" |
+| A handed block | The chain remembers what it has served | Others' blocks that hash to their roots: every root would depend on whether our earlier blocks landed |
+
+A detour costs no more time than the direct route here, since the seam delays each frame by its two ends' regions. Virtual time has no `TCP_USER_TIMEOUT`, no windows and no limit on uplinks. A `kill` leaves a port that refuses, where a dead machine is silent.
+
+## Is virtual time true?
+
+`3fefb753` in virtual time, beside the stress test's runs on real processes. The plain client's shares, written again in Go, equal those of that test's own model in every row.
+
+| Case | Real processes | Virtual time | Plain clients' blocks |
+|---|---|---|---|
+| a broken route beside a dead member | 0 of 18 blocks, no attestation | the same | 75% |
+| two broken routes | 0 of 18 blocks, all attestations | the same | 100% |
+| nodes take 0.6 s | 1 or 2 of 20 | 2 of 20 | 100% |
+| two nodes freeze | 0 of 20 | 0 of 20 | 50% |
+| a slow uplink beside a dead member | 6 of 20 | 6 of 20 | 75% |
+| two nodes lag | 12 of 22, 82% of attestations | the same | 64% |
+| one lags beside a dead member | 12 of 22 | 12 of 22 | 57% |
+
+With the key `cut` on real processes, the first case lost every duty before the detours, and none with them.
+
+## The benchmark
+
+    go run ./bench/grey gloas izar          # 37 minutes of one core; Izar's runs take 6 each
+    go run ./bench/grey one-faulty far      # 10 minutes of one core
+
+A mixture has 24 operators with a skew of 0.5, 64 validators with a committee each, three continents, builders, a build of 1 s, and four runs of 512 slots. Under Izar all committees have four members. Seeds from 100 on have not been run, and are for a final report.
+
+For `3fefb753`, apply [the lab's patch](grey-benchmark-3fefb753.patch) to that commit, and copy `bench/grey` there. The patch changes no product code.
+
+Seed 1, each operator in a fault for 3% of the time. Each cell is what the pool lost, and what plain clients lost.
+
+| | Blocks of 2,048 | Attestations of 4,096 | Income |
+|---|---|---|---|
+| Gloas, `3fefb753` | 4 and 33.7 | 6 and 39.6 | 0.24% and 1.79% |
+| Gloas, `77eac856` | 2 and 33.7 | 3 and 39.6 | 0.12% and 1.79% |
+| Izar, `3fefb753` | 5 and 34.3 | 2 and 36.5 | 0.12% and 1.70% |
+| Izar, `77eac856` | 2 and 34.3 | 0 and 36.5 | 0.02% and 1.70% |
+
+`77eac856` has the detours and the fixes of parents, the status and the hop, but no lending. Each row was run once.
+
+**A wrong guess: that `3fefb753` would miss a quarter of the plain clients' loss.** It does not on this seed. No single fault costs a committee anything, and independent faults at 3% overlap in half a percent of a committee of four's time. So a run's loss is a handful of events, and one seed cannot tell two releases apart.
+A first draw left the share of time to chance. Two runs then had 4.3%, and lost 3 blocks of 1,024 under Gloas and 15 under Izar, against 31 and 33: one overlap of restarts decided the latter. The draw now takes the nearest of 100 to the share.
+
+### Causes
+
+`--fault-share 0.2 --runs 2 --slots 224` makes overlaps common. Before any fix, of 448 blocks and 896 attestations:
+
+| Missed beside | Gloas: blocks | attestations | Izar: blocks | attestations |
+|---|---|---|---|---|
+| over f dead members, which no committee bears | 16 | 11 | 5 | 14 |
+| members that recover, or await their leaves | 1 | 9 | 65 | 8 |
+| a cut and another fault | 20 | 15 | 13 | 15 |
+| frozen nodes | 3 | 0 | 7 | 0 |
+| lagging nodes | 1 | 2 | 5 | 2 |
+| slow links and nodes | 2 | 0 | 3 | 0 |
+| all, and plain clients | 43 and 50 | 37 and 39 | 98 and 47 | 39 and 39 |
+
+A miss is in the first row that fits. Under Izar, most of the 65 came while all four members were up.
+
+### One faulty member, and far committees
+
+Seed 1, at `4c88b944`, before any fix. `one-faulty` has 38 kinds of fault in a committee of four, all but a flood.
+
+| Suite | Possible blocks landed | Within 2 s |
+|---|---|---|
+| `one-faulty` | 2,127 of 2,128 | 94.9% |
+| `far`, with bids | 279 of 280 | 89.3% |
+| `far`, self-built with 21 blobs | 269 of 280 | 70.7% |
+
+## The simulation
+
+The range from 14,000,000,000 has these faults, alone and beside the restores, snapshots and wrong clocks of other ranges. It has no forwarders, so a cut there is harsher than in a pool.
+
+The first 374 seeds found one miss, [M2340](../bugs/M2340.md), and nothing unsafe. With lending in, 256 seeds found nothing.
