@@ -35,12 +35,19 @@ func (t *Transfer) LargeOnesHeld() (count int) {
 // Own returns our own node's block, or nil.
 func (t *Transfer) Own() duty.Outlined { return t.own }
 
-// OwnIsLarge reports whether our node has built a large block body.
-func (t *Transfer) OwnIsLarge() bool { return t.own != nil && len(t.own.Bytes()) > Large }
+// OwnIsLarge reports whether our node has built a large block body. An envelope that trails does not count.
+func (t *Transfer) OwnIsLarge() bool { return t.ownAwaited() > Large }
+
+func (t *Transfer) ownAwaited() int {
+	if t.own == nil {
+		return 0
+	}
+	return t.awaited(t.own.Bytes(), len(t.own.Bytes()))
+}
 
 // OwnIsMiddling reports whether our own block body is not large, but takes a cold link more than two round trips.
 func (t *Transfer) OwnIsMiddling() bool {
-	return t.own != nil && len(t.own.Bytes()) > 3*leastWindow && !t.OwnIsLarge()
+	return t.ownAwaited() > middling && !t.OwnIsLarge()
 }
 
 // WantsWarmLinks reports whether our node has yet to answer, and its last block would have gained by warm links.

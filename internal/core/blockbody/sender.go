@@ -31,6 +31,7 @@ var zeros [wire.MaxPiece]byte
 type sender struct {
 	*instance.Instance
 	blockBody []byte    // nil while we only pad
+	awaited   int       // how many of its bytes the votes wait for
 	paced     progress  // from when our speed is measured
 	streams   []*stream // to each other member
 	padded    int       // bytes
@@ -54,11 +55,11 @@ func newSender(in *instance.Instance) *sender {
 }
 
 // take ends the padding, and has sendUntil send a value's block body.
-func (b *sender) take(value duty.Outlined) {
+func (b *sender) take(value duty.Outlined, awaited int) {
 	if b.blockBody != nil {
 		return
 	}
-	b.blockBody = value.Bytes()
+	b.blockBody, b.awaited = value.Bytes(), awaited
 
 	// If the padding has filled the uplink, warm windows would share it out evenly. The f nearest members must come first.
 	warm := slices.DeleteFunc(slices.Clone(b.streams), func(s *stream) bool { return s.emptyTrip == 0 })
@@ -181,7 +182,7 @@ func (b *sender) sendUntil(holders int) {
 		}
 	}
 	for _, s := range b.streams {
-		for len(b.blockBody) <= Large && s.sent < len(b.blockBody) {
+		for b.awaited <= Large && s.sent < b.awaited {
 			b.sendPiece(s, leastWindow) // each round trip of a cold link then brings a piece at least
 		}
 		for s.sent < len(b.blockBody) && b.mayGoOn(s) {

@@ -17,11 +17,15 @@ import (
 // Large is the size over which a block body is large: 256 KiB, and room for the proofs of two blobs.
 const Large = 272 << 10
 
+// middling is the size over which a block body takes a cold link more than two round trips.
+const middling = 3 * leastWindow
+
 // ParseBody asks the driver to call Run beside the engine, and to hand back the result.
 // The largest block takes a tenth of a second to hash and decode, and the votes of other duties must not wait for that.
 type ParseBody struct {
 	id     wire.Instance
 	pieces *wire.Assembly // complete, and so never changed again
+	block  []byte         // in their place: a block whose envelope trails
 }
 
 // ParsedBody answers a ParseBody.
@@ -36,7 +40,11 @@ func (ParsedBody) IsEvent() {}
 
 // Run joins, hashes and decodes the block body. It reads nothing that the engine changes.
 func (p ParseBody) Run() ParsedBody {
-	value, err := duty.ParseBody(p.id.Kind, p.pieces.Join())
+	body := p.block
+	if body == nil {
+		body = p.pieces.Join()
+	}
+	value, err := duty.ParseBody(p.id.Kind, body)
 	return ParsedBody{p.id, value, err}
 }
 
@@ -48,6 +56,7 @@ type Transfer struct {
 	held     []heldBody
 	incoming []incomingBody // by the sender's place
 	sender   *sender
+	trailers instance.Places // the other members that let envelopes trail, or none unless we do
 }
 
 type heldBody struct {
@@ -59,6 +68,7 @@ type incomingBody struct {
 	pieces    wire.Assembly
 	lastPiece time.Time
 	paddings  int
+	blockSeen bool // the part before its envelope has come, or there is none that we would take
 }
 
 func newTransfer(in *instance.Instance, warmer *Warmer) *Transfer {
@@ -74,7 +84,7 @@ func (t *Transfer) KeepOwn(value duty.Value) {
 		t.held = slices.Insert(t.held, 0, heldBody{own.Outline().Bytes(), own})
 	}
 	if t.OwnIsLarge() {
-		t.sender.take(t.own)
+		t.sender.take(t.own, t.ownAwaited())
 	}
 }
 
@@ -91,7 +101,7 @@ func (t *Transfer) Keep(parsed ParsedBody) (kept bool) {
 // NoteProposal makes our block body ready to be sent, if it is our own value that we have proposed.
 func (t *Transfer) NoteProposal(outline []byte) {
 	if t.own != nil && t.Whole(outline) == t.own {
-		t.sender.take(t.own)
+		t.sender.take(t.own, t.ownAwaited())
 	}
 }
 
@@ -121,7 +131,9 @@ func (t *Transfer) receivePiece(from cluster.OperatorID, piece *wire.Piece) erro
 		t.in.Send(from, &wire.Receipt{Instance: t.in.ID, Index: piece.Index})
 	}
 	if body.pieces.Complete() {
-		t.in.Do(ParseBody{t.in.ID, &body.pieces})
+		t.in.Do(ParseBody{id: t.in.ID, pieces: &body.pieces})
+	} else {
+		t.parseBlockPart(body, int(piece.BodySize))
 	}
 	return nil
 }
@@ -152,7 +164,7 @@ const (
 // Send sends the pieces or the padding whose turn has come.
 func (t *Transfer) Send(aim Aim) {
 	if t.own != nil {
-		t.warmer.builtTiny = !t.OwnIsLarge() && !t.OwnIsMiddling()
+		t.warmer.builtTiny = len(t.own.Bytes()) <= middling
 	}
 	switch committee := t.in.Committee; aim {
 	case Rest:

@@ -16,6 +16,7 @@ type blockRules struct {
 
 func newBlockRules(agreed agreedRules) *blockRules {
 	body := agreed.slot.warmer.Take(&agreed.Instance)
+	body.LetEnvelopesTrail(agreed.slot.cfg.Knows)
 	return &blockRules{agreed, body, proposal.New(&agreed.Instance, body, agreed.slot.history)}
 }
 
@@ -67,7 +68,7 @@ func (b *blockRules) prepare() {
 		b.advanceEnvelope()
 	}
 	if b.consensus != nil {
-		b.proposal.SendBody(b.value)
+		b.proposal.SendBody(b.value, b.signing.Done(b.Duties[0].Validator))
 	}
 }
 

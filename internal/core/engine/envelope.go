@@ -6,7 +6,7 @@ import "github.com/splitkey/splitkey/internal/eth/duty"
 //
 // The envelope needs no consensus of its own, since the decided outline of the block gives the envelope's root.
 // So the members sign the block and the envelope at the same moment. The envelope travels in the block's body.
-// Every member that can publish the block can therefore publish the envelope, and does so right after the block.
+// Every member that holds all of that publishes the envelope right after the block. trailing.go is about a large one.
 
 // envelopeRules are those of that envelope.
 type envelopeRules struct {
@@ -46,8 +46,8 @@ func (e *envelopeRules) Use(duty.Signed) { e.Wake() }
 // conclude submits the envelope once we hold it, have its signature, and our node has been given its block.
 // A node refuses an envelope whose block it lacks.
 func (e *envelopeRules) conclude() {
-	block, held := e.block.whole().(*duty.BidBlock)
-	if !held || e.published {
+	block, held := e.block.body.Whole(e.block.value.Bytes()).(*duty.BidBlock)
+	if !held || e.published || block.Fits(e.block.proposal.View) != nil { // one that has trailed may be false
 		return
 	}
 	validator := e.Duties[0].Validator

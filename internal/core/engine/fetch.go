@@ -88,6 +88,9 @@ func (r *fetcher) request(f *fetch) (retryAt time.Time) {
 	f.askedAt, f.head = r.step.Now.Wall, r.heads.Latest()
 	r.asking[f.view.Query] = f
 	r.step.Do(Fetch{f.view.Query})
+	if f.view.Kind.WaitsForHead() {
+		r.gate.renewSyncOfSlowNodes()
+	}
 	return time.Time{}
 }
 

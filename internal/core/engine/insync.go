@@ -61,6 +61,15 @@ func (g *gate) renewSync() (next time.Time) {
 	return g.renewSyncAt
 }
 
+// renewSyncOfSlowNodes asks beside a vote's data, if the present word will not last and a new one would hold the vote up.
+func (g *gate) renewSyncOfSlowNodes() {
+	if g.nodesAreSlow() && g.inSyncUntil-g.step.Now.Mono < g.syncLasts()/2+g.answerTime {
+		g.renewSync()
+	}
+}
+
+func (g *gate) nodesAreSlow() bool { return g.answerTime >= g.cfg.Chain.Span(duty.Grace) }
+
 // noteAnswerTime takes how long the nodes took to tell the time.
 func (g *gate) noteAnswerTime(answer ClocksRead) {
 	if answer.InSync {
@@ -72,10 +81,10 @@ func (g *gate) noteAnswerTime(answer ClocksRead) {
 // A prompt node is heard first, since our clock may be ahead of its own. To ask signs nothing.
 func (g *gate) buildsUnconfirmedFrom() time.Time {
 	start := g.cfg.Chain.Start(g.present).Add(max(0, g.recovery.Clock.Lead()))
-	if patience := g.cfg.Chain.Span(duty.Grace); g.answerTime < patience {
-		return start.Add(patience)
+	if g.nodesAreSlow() {
+		return start
 	}
-	return start
+	return start.Add(g.cfg.Chain.Span(duty.Grace))
 }
 
 // nodesAreSilent reports whether no node has answered in this slot, and none was out of sync when it last did.

@@ -53,6 +53,8 @@ type network struct {
 	policies        []duty.PolicyChange            // of every validator; nil leaves the dealer's
 	prepare         func(*process, *driver.Folder) // may be nil
 
+	wholeBodies bool // no member knows that another lets envelopes trail
+
 	intercept func(*member, engine.Action) (handled bool)
 	watch     func(from, to cluster.OperatorID, f wire.Frame)
 	earlier   cluster.OperatorID // has announced no frame, as a member of v0.3.1

@@ -37,6 +37,7 @@ func (plainRules) reschedule()         {}
 func (plainRules) atRest() bool        { return false }
 func (plainRules) keepStep()           {}
 func (plainRules) conclude()           {}
+func (plainRules) holdsBack() bool     { return false }
 func (plainRules) owesNothing() bool   { return false }
 func (plainRules) describe(*DutyTrace) {}
 func (plainRules) retire()             {}

@@ -292,7 +292,11 @@ func (p *process) Send(to cluster.OperatorID, encoded []byte) {
 // Knows is false of votes while a test handles the frames, so that it sees one for each vote, as a member of v0.3.1 would.
 func (p *process) Knows(peer cluster.OperatorID, tag byte) bool {
 	n := p.network
-	return (tag >= wire.TagSlotQuestion || n.tamper == nil && n.intercept == nil) && peer != n.earlier && p.member.Self != n.earlier
+	known := n.tamper == nil && n.intercept == nil
+	if tag >= wire.TagSlotQuestion {
+		known = n.members[peer] != nil && !n.wholeBodies
+	}
+	return known && peer != n.earlier && p.member.Self != n.earlier
 }
 
 func (p *process) Twinned() bool               { return false }

@@ -1,7 +1,10 @@
 package proposal
 
 import (
+	"time"
+
 	"github.com/splitkey/splitkey/internal/core/blockbody"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -12,6 +15,9 @@ import (
 //
 // An outline whose block body we lack is hearsay: we vote for it once f+1 members have.
 // So a decided outline's block body is with a healthy member, and the slowest links hold nobody up.
+//
+// From Gloas on, the votes wait only for the block, and a large envelope trails: see package blockbody. The rest is for other large
+// block bodies, and for a committee with too many members of earlier releases.
 //
 // Every member sends a large block body of its own as soon as it has one. So a later leader's copies are not begun afresh.
 //
@@ -36,28 +42,35 @@ func (m *Machine) checkBody(outline duty.Outline) error {
 // awaitsBody reports whether we lack an outline's block body, and may not vote for the outline alone.
 func (m *Machine) awaitsBody(outline duty.Outline) bool {
 	excused := m.bothLarge(outline) && m.heeded == qbft.DigestOf(outline.Bytes())
-	return !excused && m.body.Whole(outline.Bytes()) == nil
+	return !excused && m.body.Block(outline) == nil
 }
 
-// Whole returns a decided value with its block body. It returns nil while we lack either.
+// LastCallForEnvelope returns until when a block's partials wait for an envelope that trails. nodeTime is how long our node
+// takes over a request. The block is then published within two thirds of its time: at 2 s on Ethereum.
+func LastCallForEnvelope(in *instance.Instance, nodeTime time.Duration) time.Time {
+	needed := 2*proposalHop(in.Pace, in.QuorumTrip()) + proposalMargin(in.Pace) + nodeTime
+	return in.Pace.Due.Add(-in.Pace.Due.Sub(in.Pace.Opens)/3 - needed)
+}
+
+// Whole returns a decided value with its block body, which may lack an envelope that trails. It returns nil while we lack either.
 func (m *Machine) Whole(decided duty.Value) duty.Value {
 	outline, outlined := decided.(duty.Outline)
 	if !outlined {
 		return decided
 	}
-	if whole := m.body.Whole(outline.Bytes()); whole != nil {
+	if whole := m.body.Block(outline); whole != nil {
 		return whole
 	}
 	return nil
 }
 
 // SendBody sends those of our pieces whose turn has come. Call it after a step's votes, which then leave first.
-// decided is nil until the task has taken the decision.
-func (m *Machine) SendBody(decided duty.Value) {
+// decided is nil until the task has taken the decision, and signed says that its signature is whole.
+func (m *Machine) SendBody(decided duty.Value, signed bool) {
 	if decided == nil && m.body.OwnIsLarge() {
 		m.declareShortfall()
 	}
-	aim := m.aim(decided)
+	aim := m.aim(decided, signed)
 	m.body.Send(aim)
 	// A leader that hears nobody would get no partials, and its block would be lost with the members' signature.
 	if aim == blockbody.SendToAll && m.heardInSlot().Size() > 1 {
@@ -66,7 +79,7 @@ func (m *Machine) SendBody(decided duty.Value) {
 }
 
 // aim returns what our uplink is for now.
-func (m *Machine) aim(decided duty.Value) blockbody.Aim {
+func (m *Machine) aim(decided duty.Value, signed bool) blockbody.Aim {
 	switch {
 	case !m.body.IsReady():
 		// A node that answers at once leaves no time to warm a link.
@@ -81,6 +94,8 @@ func (m *Machine) aim(decided duty.Value) blockbody.Aim {
 		}
 	case m.Whole(decided) != duty.Value(m.body.Own()):
 		// Another member's value was decided.
+	case !signed && m.body.Trails(m.body.Own().Outline()):
+		return blockbody.SendToAll // the partials wait for it
 	case m.heads.Latest().Root == m.Message.Root() && !m.owesEnvelope(decided):
 		// The network has the block. Our uplink is now needed for the votes on that block.
 	default:

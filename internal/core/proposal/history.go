@@ -14,6 +14,7 @@ import (
 //
 // A member from which the block body was kept submits nothing, and so hears no refusal. It blames the author for as long
 // as its node has no block of that slot. If the proposal was kept from it too, only that very block clears the author.
+// One that lacks only the envelope blames the author while its node has the block without the payload.
 
 // badBlockSlots is how long a bad block is held against its leader: 18 days on Ethereum, since proposals are rare.
 const badBlockSlots = 1 << 17
@@ -59,6 +60,7 @@ type signedBlock struct {
 	refused, envelopeRefused bool
 	imported                 bool
 	withheld                 bool // we lack its block body
+	lacksEnvelope            bool // its envelope has trailed, and neither we nor our node have got it
 	unseen                   bool // we have not even had its author's proposal
 	slotFilled               bool // our node has had a head of its slot
 }
@@ -75,6 +77,9 @@ func (m *Machine) noteAuthor(decided duty.Value) {
 		h.lastBlock = &signedBlock{slot: m.ID.Slot, root: m.Message.Root(), author: author, earlierBlame: h.refusedIn[author]}
 	}
 	h.lastBlock.withheld = m.Whole(decided) == nil
+	if outline, outlined := decided.(duty.Outline); outlined && m.body.Trails(outline) {
+		h.lastBlock.lacksEnvelope = m.body.Whole(outline.Bytes()) == nil || m.checkBody(outline) != nil
+	}
 	h.lastBlock.unseen = m.Consensus.DecidedSecondHand()
 	h.JudgeLastBlock()
 }
@@ -96,9 +101,9 @@ func (h *History) JudgeLastBlock() {
 	}
 	b.imported = b.imported || h.heads.HasHad(b.root) || h.heads.Latest() == heads.Head{Slot: b.slot} // a node may name no root
 	present, _ := h.heads.PayloadOf(b.root)
-	b.envelopeRefused = b.envelopeRefused && !present
+	b.envelopeRefused, b.lacksEnvelope = b.envelopeRefused && !present, b.lacksEnvelope && !present
 	b.slotFilled = b.slotFilled || b.imported || h.heads.Latest().Slot == b.slot && !b.unseen
-	if b.refused && !b.imported || b.envelopeRefused || b.withheld && !b.slotFilled {
+	if b.refused && !b.imported || b.envelopeRefused || b.lacksEnvelope && b.imported || b.withheld && !b.slotFilled {
 		h.refusedIn[b.author] = b.slot
 	} else if b.earlierBlame != 0 {
 		h.refusedIn[b.author] = b.earlierBlame

@@ -125,7 +125,9 @@ func (m *Machine) Verdict(encoded []byte) qbft.Verdict {
 	value, err := m.Check(encoded)
 	outline, outlined := value.(duty.Outline)
 	if err == nil && outlined {
-		err = m.checkBody(outline)
+		if err = m.checkBody(outline); err != nil && m.body.Trails(outline) {
+			return m.Withhold(qbft.Barred, err) // others may have voted before its envelope came, and all must sign what is decided
+		}
 	}
 	if err != nil {
 		return m.Withhold(qbft.Invalid, err)

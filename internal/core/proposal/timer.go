@@ -36,11 +36,13 @@ type proposalTimer struct {
 	slowBodies int  // how many earlier rounds were so, and not blameless
 
 	// These are the same in all rounds.
-	asked      time.Time          // we joined, and asked our node for a value
-	built      time.Time          // our node answered
-	idle       instance.Places    // the members whose turn has passed with no proposal
-	reveal     *instance.Instance // the RANDAO reveal of this slot, or nil
-	heardEarly instance.Places    // the other members that sent their partial of the early RANDAO reveal
+	asked        time.Time       // we joined, and asked our node for a value
+	built        time.Time       // our node answered
+	dead         instance.Places // the members that have been silent since before the slot, if knowsTheDead
+	knowsTheDead bool
+	idle         instance.Places    // the members whose turn has passed with no proposal
+	reveal       *instance.Instance // the RANDAO reveal of this slot, or nil
+	heardEarly   instance.Places    // the other members that sent their partial of the early RANDAO reveal
 }
 
 // roundStart is when a quorum had asked for a round.
@@ -118,9 +120,23 @@ func (m *Machine) followConsensus() {
 	m.noteOnce(&timer.voted, phase.Proposed)
 	m.noteOnce(&timer.backed, progress.Backed)
 	m.noteOnce(&timer.prepared, progress.Prepared)
+	timer.countTheDead(m.Instance, m.heardInSlot())
 	timer.blameless = m.leaderIsBlameless()
 	timer.lengthened = timer.lengthened || m.awaitsFarCopies() && m.Reached(m.lastCall().Add(-m.allowance(1)))
 	timer.slowBody = m.bothLarge(m.proposedOutline()) && timer.began.Before(m.lastCall())
+}
+
+// countTheDead goes by the early reveal. With no such reveal, as under Izar, a live member has a quarter of the time to greet us.
+// If fewer than a quorum have been heard, we may be the one that was absent.
+func (timer *proposalTimer) countTheDead(in *instance.Instance, heard instance.Places) {
+	quorum := in.Committee.Threshold()
+	timer.knowsTheDead = timer.heardEarly.Size()+1 >= quorum ||
+		heard.Size() >= quorum && in.Awaited(in.Pace.Opens.Add(in.Pace.Due.Sub(in.Pace.Opens)/4))
+	timer.dead = 0
+	if timer.knowsTheDead {
+		everyone := instance.Places(1)<<len(in.Committee.Members) - 1
+		timer.dead = everyone &^ (heard | timer.heardEarly)
+	}
 }
 
 // expiry returns when the timer expires. It changes nothing.
@@ -133,6 +149,8 @@ func (m *Machine) expiry() time.Time {
 		return m.Pace.Due
 	case m.leaveReason() != stay:
 		return m.Now.Wall
+	case phase.Proposed && timer.dead.Size() >= m.Voters.F():
+		return m.Pace.Due // any round needs all who are alive, and we leave with the first of them
 	case progress.Proposed && !phase.Proposed && !progress.Backed:
 		return instance.Earlier(m.unvotedExpiry(), m.turnEnd())
 	case progress.Proposed || progress.Backed:
@@ -153,22 +171,15 @@ func (m *Machine) proposedOutline() duty.Outline {
 
 // tooFewRemain reports whether the members that have left this round, and those that are dead, are more than f.
 // Then no quorum is left, though too few have asked for the next round to take us along.
-// Liars alone cannot bring that about: a member that has been silent since before the early reveal is one of the f.
+// Liars alone cannot bring that about: a dead member is one of the f.
 func (m *Machine) tooFewRemain() bool {
-	timer := &m.timer
-	if timer.heardEarly.Size()+1 < m.Voters.Quorum() {
-		return false // we were the one that was absent
-	}
-	alive := m.heardInSlot() | timer.heardEarly
-	left, dead := 0, 0
+	gone := m.timer.dead
 	for place := range m.Committee.Members {
 		if m.Consensus.HasLeft(qbft.Member(place)) {
-			left++
-		} else if !alive.Has(place) {
-			dead++
+			gone = gone.With(place)
 		}
 	}
-	return left+dead > m.Voters.F()
+	return m.timer.knowsTheDead && gone.Size() > m.Voters.F()
 }
 
 // heardInSlot returns the members that have given a sign of life in this slot, ourselves too.

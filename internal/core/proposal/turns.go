@@ -83,9 +83,10 @@ func (m *Machine) leadersBody() blockbody.Arrival {
 }
 
 // faultyLeft returns how many of the leaders from the present one on can be faulty, if each before it was.
+// A dead member is one of the f, and needs no turn.
 func (m *Machine) faultyLeft() int {
 	timer := &m.timer
-	return m.Voters.F() + 1 - (int(timer.round) - timer.spared)
+	return min(m.Voters.F()+1-(int(timer.round)-timer.spared), m.Voters.F()-timer.dead.Size())
 }
 
 // leaderIsBlameless reports whether the present round can fail by what the members' nodes have built.
@@ -100,7 +101,7 @@ func (m *Machine) leaderIsBlameless() bool {
 		why = nil // only the leader's passing fails the round
 	}
 	return why != nil || m.leaderPassed() || m.parents.doubts(outline) ||
-		outline.BodySize() > blockbody.Large && !m.bothLarge(outline)
+		outline.BodySize() > blockbody.Large && !m.bothLarge(outline) && !m.body.Trails(outline)
 }
 
 // turnEnd returns when the present round ends at the latest, however far it has got. For the last leader, that is due.

@@ -60,7 +60,7 @@ func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 			return nil, err
 		}
 		syncChecked := make(chan error, 1)
-		if q.Kind == duty.KindProposal && n.mayBeInSync() { // a block has no time to wait for that answer first
+		if n.mayBeInSync() && !n.isInSyncIn(q.Slot) { // a slow node leaves no time for one request after the other
 			go func() { syncChecked <- n.checkSyncIn(ctx, q.Slot) }()
 		} else if err := n.checkSyncIn(ctx, q.Slot); err != nil {
 			return nil, err

@@ -172,11 +172,13 @@ func (c *Client) checkSyncOf(ctx context.Context, n *node) error {
 
 // checkSyncIn returns an error unless a node is in sync in a slot. Mostly its head event has said so, and nothing is sent.
 func (n *node) checkSyncIn(ctx context.Context, s duty.Slot) error {
-	if s < n.snapshot().inSyncBefore {
+	if n.isInSyncIn(s) {
 		return nil
 	}
 	return n.checkSync(ctx)
 }
+
+func (n *node) isInSyncIn(s duty.Slot) bool { return s < n.snapshot().inSyncBefore }
 
 // Health is how one node is doing, for an operator's status.
 type Health struct {

@@ -137,3 +137,15 @@ func (b *BidBlock) Fits(v View) error {
 	}
 	return b.outline.Fits(v)
 }
+
+// BlockPartShownBy is how many of a block body's first bytes BlockPart needs.
+const BlockPartShownBy = len(markStart) + 1 + 4
+
+// BlockPart returns how many of a block body's first bytes are its block without an envelope. It is 0 before Gloas.
+func BlockPart(first []byte) int {
+	r, rest := cutMark(first)
+	if r.mark == "" || len(rest) < 4 {
+		return 0
+	}
+	return len(r.mark) + 4 + int(binary.LittleEndian.Uint32(rest))
+}

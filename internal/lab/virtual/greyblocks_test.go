@@ -88,3 +88,17 @@ events: [` + fourthIsDead + `, {at: 0.9, who: {ids: [1]}, do: frozen_node, freez
 	options.Allow = []audit.Rule{audit.Liveness}
 	virtual.Run(t, options, func(n *virtual.Network) { n.ExpectAllLanded(0, 6) })
 }
+
+// Each round needs the slow member, so one that is under way must not be left for the sake of later leaders.
+func TestEveryBlockLandsOverASlowUplinkBesideTwoDeadMembersOfSeven(t *testing.T) {
+	t.Parallel()
+	landEveryBlock(t, 7, 8,
+		`build_ms: 1000, events: [{at: 0, who: {ids: [4, 5]}, do: kill}, {at: 0.3, who: {ids: [1]}, do: slow, delay_ms: 400}]`, nil)
+}
+
+func TestSelfBuiltBlocksAndTheirVotesLandThroughNodesThatAreSlow(t *testing.T) {
+	t.Parallel()
+	landEveryBlock(t, 4, 10, `build_ms: 1000, builder_share: 0, listed_builders: 0, blobs: 6, dialects: [lighthouse, prysm, teku, nimbus],
+events: [{at: 0.9, who: {ids: [1, 2, 3, 4]}, do: slow_node, delay_ms: 800}]`,
+		func(n *virtual.Network) { n.ExpectAllLanded(2, 10) })
+}
