@@ -18,7 +18,8 @@ type balloter struct {
 	waits  bool // for a quorum's sightings
 }
 
-func (c *cast) balloter(self qbft.Member) *balloter {
+func (c *cast) balloter() *balloter {
+	const self = 0
 	b := &balloter{actor: c.actor(self), marker: &marker{self: self}}
 	b.Instance, b.marks = nil, true
 	b.ballot = qbft.NewBallot(len(c.Keys), self, struct {
@@ -68,7 +69,7 @@ func (b *balloter) hears(letters ...letter) *balloter {
 
 func TestABallotDecidesOnMarksWithNoInstance(t *testing.T) {
 	c := newCast(t, 4).leaderless()
-	b := c.balloter(0).offers("a")
+	b := c.balloter().offers("a")
 	b.says("PREPARE(1, a)")
 	b.hears(c.sighted(1, "a")).says("MARKED(1, a)")
 	b.hears(c.marks("a", 1)...).hears(c.marks("a", 1)...).hears(c.commits(1, "a", 2)...)
@@ -83,7 +84,7 @@ func TestABallotDecidesOnMarksWithNoInstance(t *testing.T) {
 func TestAnInstanceKeepsTheMarkAndTheDecisionOfItsBallot(t *testing.T) {
 	c := newCast(t, 4).leaderless()
 	marked := func() *balloter {
-		b := c.balloter(0).hears(c.sighted(1, "a")).offers("a")
+		b := c.balloter().hears(c.sighted(1, "a")).offers("a")
 		b.says("MARKED(1, a)")
 		return b
 	}
@@ -96,8 +97,8 @@ func TestAnInstanceKeepsTheMarkAndTheDecisionOfItsBallot(t *testing.T) {
 	decided.hears(c.marks("c", 3)...).says().decides("a") // and it has not waived
 }
 
-func (c *cast) bareMark(from qbft.Member, value string) letter {
-	l := c.sighted(from, value)
+func (c *cast) bareMark(from qbft.Member) letter {
+	l := c.sighted(from, "a")
 	l.Marked, l.Bare = true, true
 	return l
 }
@@ -109,13 +110,13 @@ func falsified(l letter) letter {
 
 func TestABallotMarksWithNoCheckOnlyOnAQuorumsOwnSightings(t *testing.T) {
 	c := newCast(t, 7).leaderless()
-	b := c.balloter(0)
+	b := c.balloter()
 	b.waits = true
 	b.offers("a").says("PREPARE(1, a)")
-	follower := c.bareMark(4, "a")
+	follower := c.bareMark(4)
 	follower.Sightings = nil
 	b.hears(falsified(c.sighted(1, "a")), falsified(c.sighted(2, "a")), c.sighted(3, "a"), c.sighted(3, "a"), follower).says()
-	if b.hears(c.bareMark(5, "a")); len(b.said) != 1 || !b.said[0].Bare || len(b.said[0].Sightings) != 1 {
+	if b.hears(c.bareMark(5)); len(b.said) != 1 || !b.said[0].Bare || len(b.said[0].Sightings) != 1 {
 		t.Fatalf("it has said %+v", b.said)
 	}
 	b.says("MARKED(1, a)")
@@ -127,18 +128,18 @@ func TestABallotMarksWithNoCheckOnlyOnAQuorumsOwnSightings(t *testing.T) {
 
 func TestAFalseSightingDrawsNoMarkFromABallot(t *testing.T) {
 	c := newCast(t, 4).leaderless()
-	b := c.balloter(0).offers("a")
+	b := c.balloter().offers("a")
 	b.says("PREPARE(1, a)")
 	b.hears(falsified(c.sighted(1, "a"))).says()
-	c.balloter(0).hears(falsified(c.marks("a", 3)[0])).says()
+	c.balloter().hears(falsified(c.marks("a", 3)[0])).says()
 	b.hears(c.sighted(2, "a")).says("MARKED(1, a)")
 }
 
 func TestAnInstanceCountsABareMarkOnlyOnceItsValueHasAProof(t *testing.T) {
 	c := newCast(t, 4).leaderless()
-	c.marking(0, marker{}).offers("b").hears(c.bareMark(3, "a")).hears(c.prepares(1, "b", 1, 2)...).says("PREPARE(1, b)", "COMMIT(1, b)")
-	a := c.marking(0, marker{}).hears(c.bareMark(3, "a")).says()
-	a.hears(c.bareMark(2, "a")).says("MARKED(1, a)").decides("a")
+	c.marking(0, marker{}).offers("b").hears(c.bareMark(3)).hears(c.prepares(1, "b", 1, 2)...).says("PREPARE(1, b)", "COMMIT(1, b)")
+	a := c.marking(0, marker{}).hears(c.bareMark(3)).says()
+	a.hears(c.bareMark(2)).says("MARKED(1, a)").decides("a")
 }
 
 // drawLetter draws mostly what a ballot takes, and otherwise anything that a liar could send in its place.
@@ -188,7 +189,7 @@ func TestAMemberSaysAndDecidesTheSameWithABallotAsWithAnInstanceAlone(t *testing
 	casts, onBallots := []*cast{newCast(t, 4).leaderless(), newCast(t, 7).leaderless()}, 0
 	for run := range 1500 {
 		c := casts[run%2]
-		alone, b := c.marking(0, marker{}), c.balloter(0)
+		alone, b := c.marking(0, marker{}), c.balloter()
 		if random.IntN(4) == 0 {
 			alone.judge.verdicts["a"], b.judge.verdicts["a"] = qbft.Hearsay, qbft.Hearsay
 		}

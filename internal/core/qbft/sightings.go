@@ -34,7 +34,7 @@ func sightingsFit(members int, from Member, m Message, leaderless bool) bool {
 	if m.Marked && !m.Bare {
 		return firstVote && proof
 	}
-	if m.Bare && !(firstVote && m.Marked) {
+	if m.Bare && (!firstVote || !m.Marked) {
 		return false
 	}
 	return signers == 0 || firstVote && signers == 1<<from || m.Type == Propose && proof
