@@ -147,6 +147,15 @@ func interpolate[P any, G group[P]](xs []int, points []P) (G, error) {
 	if err != nil {
 		return nil, err
 	}
+	sum := smallSum[P, G](weights, points)
+	if denominator.BitLen() > 1 {
+		sum.MultAssign(magnitude(denominator).Inverse())
+	}
+	return sum, nil
+}
+
+// smallSum adds up small multiples of some points, which need not lie in the subgroup.
+func smallSum[P any, G group[P]](weights []*big.Int, points []P) G {
 	sum, sizes, bits := G(new(P)), make([]big.Int, len(weights)), 0
 	for i, w := range weights {
 		bits = max(bits, sizes[i].Abs(w).BitLen())
@@ -163,10 +172,7 @@ func interpolate[P any, G group[P]](xs []int, points []P) (G, error) {
 			sum.AddAssign((*P)(sum))
 		}
 	}
-	if denominator.BitLen() > 1 {
-		sum.MultAssign(magnitude(denominator).Inverse())
-	}
-	return sum, nil
+	return sum
 }
 
 // lagrange returns the weights that take a polynomial's values at xs to its value at 0, over one denominator.

@@ -99,6 +99,7 @@ func (b *blsScheme) hear(from cluster.OperatorID, signatures []wire.PartialSigna
 		if !set.senders.Has(place) {
 			set.sameBasis = set.sameBasis.With(place)
 		}
+		b.doubt(set, from, tbls.Partial{X: place + 1, Point: signature.Point})
 		b.add(set, from, signature.Point)
 	}
 	if counts {
@@ -124,14 +125,19 @@ func (b *blsScheme) add(set *partialSet, from cluster.OperatorID, partial tbls.P
 		set.partials = make([]tbls.Partial, 0, len(b.Committee.Members))
 	}
 	set.partials = append(set.partials, tbls.Partial{X: x, Point: partial})
-	if len(set.partials) == len(b.Committee.Members) {
-		if signature, ok := tbls.Reconcile(set.partials, b.Committee.Threshold()); ok {
-			set.signature = new(signature)
-			b.complete(set)
-			return
-		}
+	if !b.completes(set) {
+		b.combine(set)
 	}
-	b.combine(set)
+}
+
+// completes reports whether a set has got its signature with no pairing.
+func (b *blsScheme) completes(set *partialSet) bool {
+	signature, fit := b.reconcile(set)
+	if fit {
+		set.signature = new(signature)
+		b.complete(set)
+	}
+	return fit
 }
 
 // combine has a threshold of partials checked by a pairing, unless it pays to wait for more.
@@ -194,13 +200,13 @@ func (b *blsScheme) worthWaiting(set *partialSet, trusted int) time.Duration {
 	case trusted < b.Committee.Threshold():
 		// A suspect's partial needs a pairing check of its own, which will most likely fail.
 		return min(b.Chain.Span(duty.SuspectWait), b.TimeLeft()/2)
-	case slices.ContainsFunc(b.Committee.Members, b.suspects):
+	case slices.ContainsFunc(b.Committee.Members, b.suspects) && !b.expectsAllOthers(set):
 		return 0
 	case b.ID.Kind.HasBody():
 		return 0 // one pairing is nothing beside a later block
 	case b.ID.Kind.Unhurried():
 		return b.TimeLeft() / 2
-	case b.expectsAll():
+	case b.expectsAll(), b.expectsAllOthers(set):
 		// The member that was heard last may be a round trip behind the others.
 		// It may also be a liar, so only a young duty waits longer than the grace.
 		grace := b.Chain.Span(duty.Grace)
@@ -215,6 +221,17 @@ func (b *blsScheme) worthWaiting(set *partialSet, trusted int) time.Duration {
 func (b *blsScheme) expectsAll() bool {
 	everyoneVoted := !slices.ContainsFunc(b.Committee.Members, func(id cluster.OperatorID) bool { return !b.concurs(id) })
 	return everyoneVoted && b.role != spare || b.ID.Kind == duty.KindSelection || b.ID.Kind == duty.KindSyncSelection
+}
+
+// expectsAllOthers reports whether there are convicts, and every other member is likely to give a partial that we lack.
+func (b *blsScheme) expectsAllOthers(set *partialSet) bool {
+	convicts := b.convicts(set)
+	for place, id := range set.validator.Operators {
+		if !convicts.Has(place) && !b.concurs(id) {
+			return false
+		}
+	}
+	return convicts != 0 && (set.senders|convicts).Size() < len(b.Committee.Members) && b.role != spare
 }
 
 // backlog returns how long our own partial took, or has taken so far.
@@ -249,10 +266,11 @@ func (b *blsScheme) keepTime() {
 		return set.stage != collecting || set.waitUntil.IsZero()
 	})
 	for _, set := range b.waiting {
-		if b.Reached(set.waitUntil) {
-			b.combine(set)
-		} else {
+		switch {
+		case !b.Reached(set.waitUntil):
 			b.WakeAt(set.waitUntil)
+		case b.convicts(set) == 0 || !b.completes(set): // a trial may have ended meanwhile
+			b.combine(set)
 		}
 	}
 }
@@ -271,7 +289,11 @@ func (b *blsScheme) onCombined(set *partialSet, answer Combined) {
 		b.desk.blame(culprit, answer.Duty)
 		if set.sameBasis.Has(x - 1) {
 			b.Catch(culprit, set.validator)
+			b.convict(culprit)
 		}
+	}
+	if answer.Trial {
+		return
 	}
 	set.tried = true
 	set.waitUntil = time.Time{}

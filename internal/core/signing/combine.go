@@ -18,6 +18,7 @@ type Combine struct {
 	Trusted   []tbls.Partial // checked one by one only if they combine to a wrong signature
 	Suspect   []tbls.Partial // from members that sent a bad one lately: checked first, used last
 	Again     bool           // an earlier Combine for this duty has come back, so this one must not be handed back
+	Trial     bool           // only the one Suspect partial is to be checked
 	Alone     bool           // every other collector is silent or a suspect, so the duty is likely to depend on this job
 }
 
@@ -27,6 +28,8 @@ type Combined struct {
 	Message   duty.Message    // the job's. A task may have taken up another since
 	Signature *tbls.Signature // nil if too few partials were good
 	Bad       []int           // the x of each partial found to be bad
+
+	Trial bool // as in the job
 
 	// HandedBack says that nothing was checked: while the job was queued, one of its trusted members was caught.
 	HandedBack bool
@@ -63,7 +66,7 @@ func (c *Combiner) runBatch(jobs []Combine) []Combined {
 	var hopeful []int
 	var candidates []tbls.Candidate
 	for i, job := range jobs {
-		results[i].Duty, results[i].Message = job.Duty, job.Message
+		results[i].Duty, results[i].Message, results[i].Trial = job.Duty, job.Message, job.Trial
 		if c.shouldHandBack(job) {
 			results[i].HandedBack = true
 			continue

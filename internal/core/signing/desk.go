@@ -18,6 +18,7 @@ type Desk struct {
 	cluster *cluster.Cluster
 
 	suspectUntil  map[cluster.OperatorID]duty.Slot // a peer that sent a bad partial has its partials used last until then
+	standings     map[cluster.OperatorID]standing  // in the present slot
 	registrations map[duty.ValidatorIndex]keptRegistration
 	prepared      prepared
 	hashed        *hashed       // the message whose signing root was last needed, or nil
@@ -27,7 +28,7 @@ type Desk struct {
 // NewDesk returns a desk that has no seats yet.
 func NewDesk(step *instance.Stepper, guard *slashing.Guard, keys slashing.LeafKeys) *Desk {
 	return &Desk{
-		step: step, guard: guard, keys: keys,
+		step: step, guard: guard, keys: keys, standings: map[cluster.OperatorID]standing{},
 		suspectUntil: map[cluster.OperatorID]duty.Slot{}, registrations: map[duty.ValidatorIndex]keptRegistration{},
 	}
 }
@@ -40,7 +41,10 @@ func (d *Desk) Reseat(c *cluster.Cluster, isPeer func(cluster.OperatorID) bool) 
 }
 
 // BeginSlot forgets the signings of the slot before.
-func (d *Desk) BeginSlot() { d.lanes = nil }
+func (d *Desk) BeginSlot() {
+	d.lanes = nil
+	clear(d.standings)
+}
 
 func (d *Desk) validatorOf(owed duty.Duty) *cluster.Validator {
 	return d.cluster.During(owed.Validator, d.step.Chain.EpochOf(owed.Slot))

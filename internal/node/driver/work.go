@@ -110,7 +110,7 @@ func (d *Driver) combine(combiner Combiner, jobs []signing.Combine) (done func()
 func (d *Driver) takeBackCombine(finished duty.Duty) {
 	d.finished[finished] = true
 	if len(d.finished)*combineBatch >= d.combines.size() {
-		d.combines.drop(func(job signing.Combine) bool { return d.finished[job.Duty] })
+		d.combines.drop(func(job signing.Combine) bool { return d.finished[job.Duty] && !job.Trial })
 		clear(d.finished)
 	}
 }

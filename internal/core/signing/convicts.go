@@ -1,0 +1,82 @@
+package signing
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/instance"
+)
+
+// This file spares a busy collector its pairings beside a member that keeps sending bad partials.
+//
+// The partials of all members need no pairing, since 2f+1 of them are true. A convict is a member whose partial for a vote
+// of this very slot has failed a pairing. It is one of the f, so the same holds for the partials of all the others.
+// A suspect would not do: it may have been mended since, and another member may have begun to lie.
+
+// doubtsForATrial is how many of a suspect's partials for one slot's votes make it worth checking one.
+const doubtsForATrial = 4
+
+// standing is what the present slot has shown of a suspect.
+type standing struct {
+	doubts    int
+	convicted bool
+}
+
+// doubt takes a partial, even one that its duty no longer needs, and may have it checked by itself.
+func (b *blsScheme) doubt(set *partialSet, from cluster.OperatorID, partial tbls.Partial) {
+	if !b.ID.Kind.WaitsForHead() || !b.Collects() || !b.suspects(from) || !set.sameBasis.Has(partial.X-1) {
+		return
+	}
+	s := b.desk.standings[from]
+	s.doubts++
+	b.desk.standings[from] = s
+	if s.doubts == doubtsForATrial && !s.convicted {
+		b.Do(Combine{
+			Duty: set.duty, Message: set.message, Validator: set.validator, Root: set.root,
+			Suspect: []tbls.Partial{partial}, Trial: true,
+		})
+	}
+}
+
+// convict takes a member whose partial has failed, on the signing root and the share that it claimed.
+func (b *blsScheme) convict(culprit cluster.OperatorID) {
+	if b.ID.Kind.WaitsForHead() && culprit != b.Self && b.ID.Slot >= b.DoubtUntil {
+		b.desk.standings[culprit] = standing{convicted: true}
+	}
+}
+
+// convicts returns the places of a set's convicts. It is empty if there are more than f, or if any other member is a suspect.
+func (b *blsScheme) convicts(set *partialSet) (places instance.Places) {
+	if len(b.desk.standings) == 0 || !b.ID.Kind.WaitsForHead() {
+		return 0
+	}
+	for place, id := range set.validator.Operators {
+		if b.desk.standings[id].convicted {
+			places = places.With(place)
+		} else if b.suspects(id) {
+			return 0
+		}
+	}
+	if places.Size() > b.Committee.F() {
+		return 0
+	}
+	return places
+}
+
+// reconcile returns a set's signature, if it has the partials of all members but the convicts, and those fit each other.
+func (b *blsScheme) reconcile(set *partialSet) (_ tbls.Signature, fit bool) {
+	members, threshold := len(b.Committee.Members), b.Committee.Threshold()
+	if len(set.partials) < threshold {
+		return tbls.Signature{}, false
+	}
+	if convicts := b.convicts(set); convicts != 0 {
+		others := slices.DeleteFunc(slices.Clone(set.partials), func(p tbls.Partial) bool { return convicts.Has(p.X - 1) })
+		if len(others) == members-convicts.Size() {
+			return tbls.ReconcileSome(others, threshold)
+		}
+	} else if len(set.partials) == members {
+		return tbls.Reconcile(set.partials, threshold)
+	}
+	return tbls.Signature{}, false
+}
