@@ -65,7 +65,7 @@ for arch in amd64 arm64; do
   build "$arch" "$work/$name"
   install -D -m 644 -t "$work/$name/docs" docs/*.*
   install -D -m 644 -t "$work/$name/docs/reference" docs/reference/*
-  install -m 644 README.md SECURITY.md LICENSE CHANGELOG.md deploy/{splitkey.service,compose.yaml,dashboard.json,dashboard-pool.json} \
+  install -m 644 README.md SECURITY.md LICENSE CHANGELOG.md deploy/{splitkey.service,compose.yaml,compose.eth-docker.yaml,dashboard.json,dashboard-pool.json} \
     deploy/{alerts,alerts-committees,alerts-pool}.yaml "$work/$name/"
   cp -r --no-preserve=mode deploy/helm/splitkey "$work/$name/helm"
   pack -C "$work" -c "$name" | gzip -n >"$out/$name.tar.gz"
