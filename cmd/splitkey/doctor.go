@@ -7,10 +7,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/typed"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/doctor"
 )
 
-const doctorHelp = `It opens the folder as a start would, so it needs the password. It changes nothing.
+const doctorHelp = `It opens the folder as a start would, so it needs the password.
+It also rehearses the duties of the present and the next fork, with no key: it makes and times their reading requests, and has
+each node build a block that is never signed. It saves only which forks have passed, for the pools' status.
 The operator may be running. It exits 1 on a failure, but not on a warning.`
 
 func doctorCommand(o *options) *cobra.Command {
@@ -22,9 +26,10 @@ func doctorCommand(o *options) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	cli.Returns[[]doctor.Finding](cmd)
-	// Saves the wait for a block. Off, since only that check finds a proxy that holds events back. Turn it on for a
+	// Saves some slots. Off, since only those checks find a late stream, or a duty that would fail. Turn it on for a
 	// repeat, if nothing has changed in front of the node. Its gain was not measured: journal/decisions/late-events.md.
-	quick := cmd.Flags().Bool("quick", false, "do not wait for a block, which the check of the event streams needs")
+	quick := cmd.Flags().Bool("quick", false, "leave out the rehearsal and the check of the event streams, which take a few slots")
+	builders := cmd.Flags().StringArray("builder", nil, "a builder's `URL` to try, beside those that the pools name; repeat it for several")
 	settingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := o.config(cmd)
@@ -32,6 +37,9 @@ func doctorCommand(o *options) *cobra.Command {
 		patient.Unlock = o.password
 		patient.Machine = o.machine
 		patient.Quick = *quick
+		if patient.Builders, err = duty.NewBuilderList(typed.SplitURLs(*builders...)); err != nil {
+			return cli.Usage.Errorf("--builder: %v", err)
+		}
 		if !cli.AsJSON(cmd) {
 			patient.Progress = func(text string) { cmd.PrintErrln(text) }
 		}

@@ -147,6 +147,7 @@ func (p openPool) printReport(report *watch.Report) {
 	}
 	p.printFleet(report)
 	p.printTPMs(report.Operators)
+	p.printRehearsals(report.Operators)
 	p.printDeparted(report.Departed)
 	for _, finding := range report.Findings {
 		if !finding.Repeats() {

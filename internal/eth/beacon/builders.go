@@ -194,12 +194,16 @@ func pendingPayments(ctx context.Context, n *node) (debts []debt, _ error) {
 	return debts, err
 }
 
-func stakedBuilders(ctx context.Context, n *node) (duty.StakedBuilders, error) {
-	r := request{
+func buildersRequest() request {
+	return request{
 		path:  "/eth/v1/beacon/states/head/builders",
 		body:  encode(object{"statuses": []string{"active"}}),
 		limit: maxBuildersAnswer,
 	}
+}
+
+func stakedBuilders(ctx context.Context, n *node) (duty.StakedBuilders, error) {
+	r := buildersRequest()
 	body, _, err := n.call(ctx, r)
 	if err != nil {
 		return nil, err

@@ -113,17 +113,21 @@ func (s dutySource) only(indices []duty.ValidatorIndex) dutySource {
 }
 
 func (s dutySource) pathOf(id listID) string {
+	version := 1
+	if id.needsPreferences(s.chain) {
+		version = 2 // the first version names another dependent root than the preferences need
+	}
+	return dutiesPath(version, id.kind, id.epoch)
+}
+
+func dutiesPath(version int, kind duty.Kind, epoch duty.Epoch) string {
 	roles := map[duty.Kind]string{
 		duty.KindAttestation:        "attester",
 		duty.KindProposal:           "proposer",
 		duty.KindSyncMessage:        "sync",
 		duty.KindPayloadAttestation: "ptc",
 	}
-	version := 1
-	if id.needsPreferences(s.chain) {
-		version = 2 // the first version names another dependent root than the preferences need
-	}
-	return fmt.Sprintf("/eth/v%d/validator/duties/%s/%d", version, roles[id.kind], id.epoch)
+	return fmt.Sprintf("/eth/v%d/validator/duties/%s/%d", version, roles[kind], epoch)
 }
 
 // needsPreferences reports whether the list is of proposers that sign preferences.

@@ -23,6 +23,8 @@ var (
 // IsOutOfSync reports whether an error says that a node is syncing or optimistic.
 func IsOutOfSync(err error) bool { return errors.Is(err, errSyncing) || errors.Is(err, errOptimistic) }
 
+const syncingPath = "/eth/v1/node/syncing"
+
 // maxSlot lies centuries ahead on any real chain. It bounds each slot and epoch that a node names, so that no sum of them overflows.
 const maxSlot = 1 << 32
 
@@ -61,6 +63,7 @@ type health struct {
 
 	verified        verifiedBlock // see awaitingPayload
 	executed        duty.Root     // the last head that it has verified with its payload
+	awaitedInVain   bool          // see isWorthAskingAgain
 	preferenceTries int           // see owePreferences
 
 	isOnlyExecuting func(context.Context, duty.Slot) bool // the follower's; nil unless the node is followed
@@ -107,7 +110,7 @@ func (h *health) note(reached, head duty.Slot, problem error) {
 // checkSync reads a node's clock and head, and returns an error unless it is in sync.
 // A node whose execution client is offline is still of use if there is no other, so that is no error.
 func (n *node) checkSync(ctx context.Context) error {
-	r, asked := request{path: "/eth/v1/node/syncing"}, n.monotonic()
+	r, asked := request{path: syncingPath}, n.monotonic()
 	body, header, err := n.call(ctx, r)
 	if err != nil {
 		return err
@@ -140,7 +143,7 @@ func (n *node) checkSync(ctx context.Context) error {
 		if err != nil {
 			h.preferenceTries = mostRepeats
 		}
-		h.unprepared = h.unprepared && err != nil
+		h.unprepared, h.awaitedInVain = h.unprepared && err != nil, h.awaitedInVain && err != nil
 		h.note(slot, s.Head, err)
 		h.clockOverdue, h.syncingTo, h.outOfSync = false, 0, err != nil
 		if s.Syncing {

@@ -46,6 +46,8 @@ type node struct {
 	backInSync chan struct{} // its client's
 	arrivals   arrivals
 
+	patientClient *Client // its client, after AwaitExecution
+
 	mu sync.Mutex
 	health
 	software      software
@@ -172,6 +174,14 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 
 // call sends a request and returns its whole answer.
 func (n *node) call(ctx context.Context, r request) ([]byte, http.Header, error) {
+	body, header, err := n.callOnce(ctx, r)
+	if err == nil && n.isWorthAskingAgain(ctx, body) {
+		return n.callOnce(ctx, r)
+	}
+	return body, header, err
+}
+
+func (n *node) callOnce(ctx context.Context, r request) ([]byte, http.Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	a, err := n.open(ctx, r)

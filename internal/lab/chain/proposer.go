@@ -66,6 +66,9 @@ func (s *server) defaultRecipient(v duty.ValidatorIndex) duty.Address {
 	if s.Plan.Preparation {
 		return nodeAddress
 	}
+	if v == firstStranger {
+		v = 0 // the node's default is the pool's
+	}
 	return s.registry.account(v).feeRecipient
 }
 
@@ -112,12 +115,21 @@ func (s *server) blockQuery(c *call) (duty.Query, error) {
 		return duty.Query{}, err
 	}
 	proposal, ours := s.world.proposal(duty.Slot(slot), c.view.at)
+	skips, err := skipsReveal(c)
+	if err != nil {
+		return duty.Query{}, err
+	}
+	if !ours && skips {
+		proposal, ours = duty.Duty{Slot: duty.Slot(slot), Validator: firstStranger}, true
+	}
 	if !ours {
 		return duty.Query{}, badRequest(fmt.Errorf("none of our validators proposes in slot %d", slot))
 	}
-	reveal, err := s.readBLSReveal(c, proposal)
-	if err != nil {
-		return duty.Query{}, err
+	reveal := ethspec.Infinity
+	if !skips {
+		if reveal, err = s.readBLSReveal(c, proposal); err != nil {
+			return duty.Query{}, err
+		}
 	}
 	var graffiti duty.Root
 	if text := c.request.URL.Query().Get("graffiti"); text != "" && graffiti.UnmarshalText([]byte(text)) != nil {
@@ -127,6 +139,16 @@ func (s *server) blockQuery(c *call) (duty.Query, error) {
 		Slot: proposal.Slot, Proposer: proposal.Validator, RandaoReveal: reveal,
 		FeeRecipient: s.feeRecipient(c.view, proposal.Validator), Graffiti: duty.Graffiti(graffiti),
 	}, nil
+}
+
+// skipsReveal is as strict as Lighthouse, Nimbus and Grandine: the flag has no value, and the reveal is the point at infinity.
+func skipsReveal(c *call) (bool, error) {
+	const flag = "skip_randao_verification"
+	query := c.request.URL.Query()
+	if query.Has(flag) && (query.Get(flag) != "" || query.Get("randao_reveal") != ethspec.Infinity.String()) {
+		return false, badRequest(errors.New(flag + " takes no value, and the point at infinity as the reveal"))
+	}
+	return query.Has(flag), nil
 }
 
 // readBLSReveal leaves a reveal of Izar to readVRFProof.

@@ -217,10 +217,12 @@ func (o *operators) plan(slots duty.Slot) ([]step, []index) {
 func (o *operators) finish(ctx context.Context, e *evidence) []finding {
 	served := append(o.judgeService(ctx, e), o.judgeAccounts(ctx)...)
 	back, spoken := o.allSign(ctx), o.judgeDialects(ctx)
+	rehearsed := o.judgeRehearsal(ctx, e)
 	o.site.say("Exchanging signing histories with Prysm's client")
 	return append(served,
 		outcome("operators", back, "all sign at the end, and none has a validator that awaits an epoch plan"),
 		spoken,
+		rehearsed,
 		outcome("EIP-3076", o.exchangeHistories(ctx, e.slots),
 			"we imported Prysm's history and it imported ours; each one's export then covers the other's"),
 	)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/faults"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -306,11 +307,18 @@ func (o *Operator) Get(path string) (code int, body string) {
 }
 
 // Doctor runs `splitkey doctor --quick` on the operator's machine, but with a true clock. Time may pass meanwhile.
-func (o *Operator) Doctor() []doctor.Finding {
+func (o *Operator) Doctor() []doctor.Finding { return o.examine(true, "") }
+
+// Rehearse is Doctor without --quick, and with some builders to try.
+func (o *Operator) Rehearse(builders duty.BuilderList) []doctor.Finding {
+	return o.examine(false, builders)
+}
+
+func (o *Operator) examine(quick bool, builders duty.BuilderList) []doctor.Finding {
 	host := o.network.wires.Host(o.machine)
 	defer host.Close()
 	config, err := operator.LoadConfig(filepath.Join(o.Dir, operator.ConfigFile))
-	patient := doctor.Patient{Dir: o.Dir, Config: config, ConfigError: err, Unlock: unlock, Sockets: host, Quick: true}
+	patient := doctor.Patient{Dir: o.Dir, Config: config, ConfigError: err, Unlock: unlock, Sockets: host, Quick: quick, Builders: builders}
 	return patient.Examine(o.network.ctx)
 }
 

@@ -146,6 +146,7 @@ func (pool *Pool) connect(p *coordinator.Pool) *beacon.Client {
 	spec, err := p.ChainSpec()
 	n.must(err)
 	node.TakeAnyNodesForks()
+	node.AwaitExecution()
 	node.Require(p.Definition().Network, spec)
 	node.KnowIzarKeys(p.IzarKeys)
 	p.Beacon = node

@@ -37,6 +37,7 @@ func (e *exam) readNode(ctx context.Context, url string) (r reading) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	node.Require(e.record.Network, e.record.ChainSpec())
+	node.AwaitExecution()
 	r.client = node
 	r.name = node.Health()[0].Address
 	if r.chain, r.err = node.Chain(ctx); r.err != nil {
@@ -71,6 +72,7 @@ func (e *exam) beaconNodes(ctx context.Context) (healthy []reading) {
 	fanout.Over(len(readings), len(readings), func(i int) { readings[i] = e.readNode(ctx, e.Config.Beacon[i]) })
 	healthy = slices.DeleteFunc(slices.Clone(readings), func(r reading) bool { return r.err != nil })
 	for _, r := range readings {
+		e.nodeNames = append(e.nodeNames, r.name)
 		switch {
 		case errors.Is(r.err, beacon.ErrWrongNetwork):
 			e.note(Failure, "Point beacon at a node of this operator's network.", "%v", r.err)

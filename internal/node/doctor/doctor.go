@@ -1,5 +1,5 @@
 // Package doctor examines an operator's folder and surroundings, and says how to fix each fault.
-// It opens the folder with the code of a start, but changes nothing in it and keeps no lock.
+// It opens the folder with the code of a start, but keeps no lock, and saves only which forks the rehearsal has passed.
 //
 // Of a running operator, the doctor repeats the operator's own concerns. Its other checks are for what that operator
 // cannot see: whether the next start would succeed, and the beacon nodes that the configuration names now.
@@ -17,6 +17,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/sockets"
 	"github.com/splitkey/splitkey/internal/base/tpm"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -56,8 +57,10 @@ type Patient struct {
 	Sockets      sockets.Network // nil for the system's network
 	Machine      tpm.Machine     // zero for this one
 
-	// Quick leaves out the check of the event streams, which has to wait for a block.
+	// Quick leaves out the check of the event streams and the rehearsal, which have to wait for some slots.
 	Quick bool
+	// Builders are tried beside those that the pools name.
+	Builders duty.BuilderList
 	// Progress, unless it is nil, is told before a check that takes long.
 	Progress func(text string)
 }
@@ -65,12 +68,13 @@ type Patient struct {
 // exam is one run of the checks.
 type exam struct {
 	Patient
-	record   manifest.OperatorRecord
-	live     *monitor.Overview // nil unless it answers
-	silence  error             // why it does not
-	pinned   keeper.TPM        // nil unless the vault has opened, and names one
-	check    string            // the name of the one under way
-	findings []Finding
+	record    manifest.OperatorRecord
+	live      *monitor.Overview // nil unless it answers
+	silence   error             // why it does not
+	pinned    keeper.TPM        // nil unless the vault has opened, and names one
+	nodeNames []string          // of all beacon nodes, in their order
+	check     string            // the name of the one under way
+	findings  []Finding
 }
 
 func (e *exam) note(v Verdict, fix, format string, args ...any) {
@@ -129,6 +133,8 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.clock(readings)
 	e.check = "large blocks"
 	e.largeBlocks(ctx, readings)
+	e.check = "rehearsal"
+	e.rehearseDuties(ctx, readings)
 	e.check = "execution node"
 	e.executionNodes(ctx)
 	e.check = "disk"

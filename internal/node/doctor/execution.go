@@ -27,6 +27,7 @@ func (e *exam) executionNodes(ctx context.Context) {
 	if err != nil || e.record.ChainSpec().IsZero() {
 		return // the check of the beacon nodes has said so
 	}
+	consensus.AwaitExecution()
 	consensus.Require(e.record.Network, e.record.ChainSpec())
 	nodes, err := e.Config.ExecutionNodes(e.record.Network, consensus, e.Sockets)
 	if err != nil {

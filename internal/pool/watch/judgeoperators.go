@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 )
 
@@ -29,6 +30,7 @@ func (j *judge) judgeOperators() {
 		}
 		if s.Condition != nil {
 			j.noteProblems(id, s.Condition)
+			operator.Rehearsed = slices.DeleteFunc(duty.ForkNames(), func(fork string) bool { return !slices.Contains(s.Condition.Rehearsed, fork) })
 		}
 		if c := s.Condition; c != nil && c.Backup.IsKnown() {
 			operator.Backup, operator.BackupAge = c.Backup, time.Duration(min(c.BackupMinutes, mostBackupMinutes))*time.Minute

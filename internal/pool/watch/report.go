@@ -139,6 +139,8 @@ type Operator struct {
 	// Backup is its own word on its last backup: current, outdated, missing or needless. It is left out if it does not tell.
 	Backup    keyapi.BackupState `json:"backup,omitempty"`
 	BackupAge time.Duration      `json:"backup_age_ns"` // in whole minutes; 0 unless it tells of one
+	// Rehearsed names the forks for which it says that its nodes have passed the rehearsal of `splitkey doctor`.
+	Rehearsed []string `json:"rehearsed,omitempty"`
 	// Failing counts the seats in which it cannot be counted on. Stopped counts those whose validators have stopped.
 	Failing int `json:"seats_failing"`
 	Stopped int `json:"seats_stopped"`
