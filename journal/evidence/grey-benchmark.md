@@ -69,6 +69,8 @@ A first draw left the share of time to chance. Two runs then had 4.3%, and lost 
 
 A miss is in the first row that fits. Under Izar, most of the 65 came while all four members were up.
 
+At `77eac856` the same runs missed 23 blocks and 22 attestations under Gloas, and 84 and 24 under Izar. The row of cuts fell to 2, 0, 3 and 0. The row of recoveries did not change, and is the largest that can.
+
 ### One faulty member, and far committees
 
 Seed 1, at `4c88b944`, before any fix. `one-faulty` has 38 kinds of fault in a committee of four, all but a flood.
@@ -83,4 +85,6 @@ Seed 1, at `4c88b944`, before any fix. `one-faulty` has 38 kinds of fault in a c
 
 The range from 14,000,000,000 has these faults, alone and beside the restores, snapshots and wrong clocks of other ranges. It has no forwarders, so a cut there is harsher than in a pool.
 
-The first 374 seeds found one miss, [M2340](../bugs/M2340.md), and nothing unsafe. With lending in, 256 seeds found nothing.
+The first 374 seeds found one miss, [M2340](../bugs/M2340.md), and nothing unsafe. With lending in, at `ce4dede2`, the first 569 found nothing unsafe, and one more miss.
+
+In seed 14,000,000,443 two nodes of four lag, and a third is frozen for 2.4 s. At `77eac856` the block landed once that node thawed. At `ce4dede2` the laggards leave the round of the one good block, prepare a stale one in round 4, and stay there while the other two wait in round 5. That was read from the trace, and not narrowed to one commit.
