@@ -52,10 +52,14 @@ func (p *Pool) ConfirmedStaking(ctx context.Context) ([]requests.Validator, erro
 }
 
 // Staking is ConfirmedStaking for a summary that is at hand. Before Izar it asks only about this folder's leanXMSS keys.
+// It returns nothing if the folder has none and that fork is far off, since the list would double a large pool's memory.
 func (l Look) Staking(summary report.Summary) ([]requests.Validator, error) {
 	keys, err := l.c.loadIzarKeys()
 	if err != nil {
 		return nil, err
+	}
+	if len(keys) == 0 && l.c.izarIsFarOff() {
+		return nil, l.c.ctx.Err()
 	}
 	seats := make(seating, len(summary.Validators))
 	for i := range summary.Validators {
@@ -66,6 +70,14 @@ func (l Look) Staking(summary report.Summary) ([]requests.Validator, error) {
 	keyed := filter(l.State().InOrder(), func(v *validator) bool { return v.HasSeats() && (isIzar || keys[v.PublicKey] != nil) })
 	all, err := l.c.staking(keys, seats, izarkeys.Pool{Caller: l.Caller(), Silent: l.c.silent}.Custodies(l.c.ctx, keyed))
 	return all, cmp.Or(err, l.c.ctx.Err())
+}
+
+// izarIsFarOff is false if no node can say.
+func (c *command) izarIsFarOff() bool {
+	ctx, cancel := context.WithTimeout(c.ctx, c.Timeout)
+	defer cancel()
+	chain, err := c.presentChain(ctx)
+	return err == nil && !requests.IzarIsNear(chain, time.Now())
 }
 
 func (p *Pool) loadIzarKeys() (map[tbls.PublicKey]*izarkeys.Key, error) {

@@ -9,7 +9,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
-	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
@@ -74,9 +73,8 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 		return Outlook{} // another finding says that the chain cannot be read
 	}
 	slot, _ := clock.SlotAt(time.Now())
-	isDated := slices.ContainsFunc(clock.Forks(), func(f duty.Fork) bool { return f.Name == duty.Izar })
 	rules := clock.RulesAt(slot)
-	if !rules.HashBased && !isDated && rules.Name != duty.Heze && len(roster.izarKeys) == 0 {
+	if !requests.IzarIsNear(clock, time.Now()) && len(roster.izarKeys) == 0 {
 		return Outlook{}
 	}
 	hasStopped := slices.ContainsFunc(roster.Staking, func(v requests.Validator) bool { return v.Stopped })
