@@ -93,6 +93,7 @@ func TestANewcomerTakesItsLeaversPlaceInTheWaves(t *testing.T) {
 		before := wavesOf(n)[2] // by its admission, the newcomer would be in the first
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			must(0, p.Add(ctx, must(manifest.LoadOperatorRecord(n.Operator(17).Dir+"/record.json"))))
+			must(0, p.CorrectLabels(ctx, 17, map[string]string{"provider": "its-own"})) // the lab gives it that of operator 6
 			return p.Replace(ctx, cluster.OperatorID(before[0]), 17)
 		})
 		after := wavesOf(n)[2]
