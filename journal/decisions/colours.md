@@ -73,3 +73,28 @@ The study proposed a turn for each colour on the chain's clock. That makes an op
 A test has each wave ask at once: all hear yes, and whoever asks beside them leaves no committee short.
 
 Not covered: two forwarders of one operator behind NAT can be in one wave, and both hear yes (M2223).
+
+## An upgrade under load
+
+`bench/upgrade.sh` has real processes follow the manual, from v0.3.1's programs, on three cores. Each ran once.
+
+| Operators | Validators | Slots | The waves heard yes in slots | Duties landed |
+|---|---|---|---|---|
+| 16 | 48 | 2 s, 6 an epoch | by 9, 21, 32 and 44 | 530 of 530 |
+| 96 | 2,000 | 6 s, 8 an epoch | 10, 26, 42 to 44, and 58 | 20,013 of 20,013; p99 761 ms |
+
+So a wave takes two epochs: one in which its predecessor comes back, and one in which each validator is seen to attest again. At Ethereum's pace four waves take about 50 minutes. 600 operators were not run here.
+
+## Beacon clients
+
+Placement went by labels alone, although each operator already reports its nodes' clients. A command that chooses members now asks all operators, with 3 s of patience, and takes the client for the last soft label.
+
+| Choice | Why |
+|---|---|
+| It is soft, and gives way to every label and to the colours | it is the operator's word, and a client holds no share |
+| An operator with nodes of two clients has none | it outlasts either's outage. A node that has not said does not count as a second client |
+| No operator gets over twice the mean load for its client's sake | with three common clients, the only operator with a fourth would sit in every committee. So would one that lies |
+| Clients have lines of their own in the plan | where all run one client, that would hide the worst provider or region |
+| An operator that is slower than 3 s has no client, and is not called silent | a large pool always has one that hangs, and a job for one validator would wait 15 s for it |
+
+As with [regions](placement-by-the-pool.md), spreading over fewer than four clients keeps a threshold off any one, and can make its outage stop more validators than chance would. The plan prints both figures. The auto-replacer does not ask.
