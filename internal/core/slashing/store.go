@@ -1,6 +1,7 @@
 package slashing
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"os"
@@ -14,7 +15,10 @@ import (
 )
 
 // A log is rewritten rather than grown past twice its validators plus this many entries.
-const spareEntries = 4096
+const (
+	mostGrowth   = 2
+	spareEntries = 4096
+)
 
 // Owner says whose store it is.
 type Owner struct {
@@ -39,6 +43,7 @@ type Store struct {
 	logged  int        // entries in the file
 	corrupt bool       // the corrupt file may still have the log's name
 	closed  bool
+	tidied  bool       // somebody calls Tidy
 	stamped PlanDigest // the last that the stamper has taken
 }
 
@@ -175,10 +180,35 @@ func (s *Store) stageLocked(e entry) {
 func (s *Store) Commit() error {
 	s.writer.Lock()
 	defer s.writer.Unlock()
+	if s.tidied {
+		return s.commit(2 * mostGrowth)
+	}
+	return s.commit(mostGrowth)
+}
+
+// Tidy rewrites the log if that is due. A large store's takes long, so its owner calls Tidy in each slot, once no vote waits.
+// Commit then leaves that to Tidy, unless the log grows twice as long. A failure is left for the next Commit to report.
+func (s *Store) Tidy() {
+	s.writer.Lock()
+	defer s.writer.Unlock()
+	s.tidied = true
+	s.memory.Lock()
+	isDue := s.outgrows(mostGrowth)
+	s.memory.Unlock()
+	if isDue {
+		_ = s.commit(mostGrowth)
+	}
+}
+
+func (s *Store) outgrows(times int) bool {
+	return s.logged+len(s.staged) > times*len(s.table.entries)+spareEntries
+}
+
+func (s *Store) commit(growth int) error {
 	if s.closed {
 		return errors.New("the slashing store is closed")
 	}
-	entries, whole, stamp := s.unwritten()
+	entries, whole, stamp := s.unwritten(growth)
 	write := s.extend
 	if whole {
 		write = s.rewrite
@@ -190,11 +220,11 @@ func (s *Store) Commit() error {
 }
 
 // unwritten takes the staged entries, or all low watermarks if the log is untrusted or has grown too long.
-func (s *Store) unwritten() (entries []entry, whole bool, _ stamping) {
+func (s *Store) unwritten(growth int) (entries []entry, whole bool, _ stamping) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
-	entries, s.staged = s.staged, nil
-	if s.log == nil || s.logged+len(entries) > 2*len(s.table.entries)+spareEntries {
+	whole = s.log == nil || s.outgrows(growth)
+	if entries, s.staged = s.staged, nil; whole {
 		return slices.Clone(s.table.entries), true, s.stamping
 	}
 	return entries, false, s.stamping
@@ -213,7 +243,7 @@ func (s *Store) rewrite(entries []entry) error {
 	if err := errors.Join(s.closeLog(), s.moveAside()); err != nil {
 		return err
 	}
-	if err := disk.Replace(s.fs, logName, encodeLog(s.owner, entries)); err != nil {
+	if err := disk.ReplaceFrom(s.fs, logName, func(w *bufio.Writer) error { return writeLog(w, s.owner, entries) }); err != nil {
 		return err
 	}
 	log, err := s.fs.Append(logName)

@@ -3,6 +3,7 @@ package beacon
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
@@ -48,8 +49,7 @@ func (s *validatorSet) find(index duty.ValidatorIndex) FollowedValidator {
 	if s.lookUp != nil {
 		return s.lookUp(index)
 	}
-	byIndex := func(v FollowedValidator, index duty.ValidatorIndex) int { return cmp.Compare(v.Index, index) }
-	at, found := slices.BinarySearchFunc(s.validators, index, byIndex)
+	at, found := sort.Find(len(s.validators), func(i int) int { return cmp.Compare(index, s.validators[i].Index) })
 	if !found {
 		return FollowedValidator{}
 	}

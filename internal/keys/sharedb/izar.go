@@ -73,8 +73,10 @@ func (c *Contents) checkIzarKey(h *izarkey.Holding) error {
 
 // IzarKey returns our part of a validator's leanXMSS key, or nil.
 func (c *Contents) IzarKey(validator tbls.PublicKey) *izarkey.Holding {
-	v, _ := c.Validators.findIn(&unpacker{}, validator)
-	return v.Izar
+	if r := c.Validators.row(&validator); r != nil && len(c.Validators.changed) == 0 {
+		return r.izarKey()
+	}
+	return c.Validators.Get(validator).Izar
 }
 
 // describeIzarKey returns a holding as package cluster needs it, or nil unless it signs in the validator's generation.

@@ -63,6 +63,7 @@ type layout struct {
 	present *Contents
 	ids     map[manifest.Key]cluster.OperatorID
 	// past is the old file, as far as we have read it. The new file has each subject in that form, unless it is done.
+	// Its entry of a subject that is done counts for nothing.
 	past  *Contents
 	table builder // of past
 	// hollow has the entries that the new file has instead of past's: see noteHollow.
@@ -96,7 +97,10 @@ func (c *Contents) byAge(past iter.Seq2[[]byte, int]) vault.Whole {
 		}
 		for data, end := range past {
 			change, err := decodeChange(data)
-			if err != nil || change.complete(l.past, shares, repeats) != nil || l.stopped {
+			if err != nil || l.stopped {
+				break
+			}
+			if l.dropDone(change); change.complete(l.past, shares, repeats) != nil {
 				break
 			}
 			l.follow(change, end)
@@ -126,8 +130,9 @@ func (l *layout) follow(change *difference, end int) {
 	l.note(&change.news)
 	subjects := l.withPeers(slices.DeleteFunc(change.subjects(), l.isDone))
 	was := l.written(subjects...)
-	l.past = l.past.after(change, &l.table)
-	if !l.bringUp(was, subjects, subjectsInPart, end) && !l.bringUp(was, subjects, math.MaxInt, end) {
+	fits := l.bringUp(was, subjects, subjectsInPart, end) || len(subjects) > subjectsInPart && l.bringUp(was, subjects, math.MaxInt, end)
+	l.dropDone(change)
+	if l.past = l.past.after(change, &l.table); !fits {
 		l.noteHollow(subjects)
 		l.repeat(was, subjects, end)
 	}
@@ -154,6 +159,19 @@ func (l *layout) noteHollow(subjects []subject) {
 			l.hollow.Set(s.name, first)
 		}
 	}
+}
+
+// dropDone takes the entries of done subjects out of a change, or the past would be a second table.
+func (l *layout) dropDone(change *difference) {
+	var notes []validatorNote
+	for i, key := range slices.SortedFunc(change.news.Validators.Keys, tbls.PublicKey.Compare) {
+		if l.done[keySubject(key)] {
+			change.news.Validators.Delete(key)
+		} else {
+			notes = append(notes, change.Validators[i])
+		}
+	}
+	change.Validators = notes
 }
 
 func (l *layout) isDone(s subject) bool { return l.done[s] }

@@ -149,7 +149,9 @@ func (c *Contents) after(change *difference, table *builder) *Contents {
 		c.Validators.Delete(key)
 	}
 	for key, v := range next.Validators.changed {
-		c.Validators.put(key, v)
+		if v != nil {
+			c.Validators.put(key, v)
+		}
 	}
 	table.take(&c.Validators)
 	next.Validators = c.Validators

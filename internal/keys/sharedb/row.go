@@ -1,6 +1,8 @@
 package sharedb
 
 import (
+	"cmp"
+
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
@@ -24,23 +26,27 @@ type row struct {
 	policies  []duty.PolicyChange
 }
 
-// rest has what few scans read.
+// rest is what the certificate of a new key adds to a row.
 type rest struct {
-	entry, transcript                 manifest.Digest
-	credentials                       deposit.Credentials
+	entry, transcript manifest.Digest
+	credentials       deposit.Credentials
+	receipts          []manifest.Signature
+	past              *past // nil if it is all zero
+}
+
+// past is what a validator gains by an import, a resharing or a ceremony.
+type past struct {
 	lowWatermark, history, allHistory duty.Watermark
-	receipts                          []manifest.Signature
 	handovers                         []manifest.Handover
 	formerMembers                     manifest.Committee
 	former                            []manifest.Key
 	izar                              *izarkey.Holding
 }
 
-var wholePattern, noRest = new(rest), new(rest)
+var wholePattern, noRest, noPast = new(rest), new(rest), new(past)
 
-// swap exchanges all of a row's own fields with those of a validator that has one generation. So one list of them serves
-// both ways.
-func (r *row) swap(more *rest, v *ValidatorShares) {
+// swap exchanges a row's own fields with those of a validator that has one generation. So one list of them serves both ways.
+func (r *row) swap(v *ValidatorShares) {
 	s := &v.Generations[0]
 	swap(&r.key, &s.PublicKey)
 	swap(&r.id, &s.ValidatorID)
@@ -49,46 +55,66 @@ func (r *row) swap(more *rest, v *ValidatorShares) {
 	swap(&r.members, &s.Members)
 	swap(&r.shareKeys, &s.Shares)
 	swap(&r.policies, &v.Policies)
-	if more == nil {
-		return
+}
+
+func (r *rest) swap(v *ValidatorShares) {
+	s := &v.Generations[0]
+	swap(&r.entry, &s.Entry)
+	swap(&r.transcript, &s.Transcript)
+	swap(&r.credentials, &s.Credentials)
+	swap(&r.receipts, &s.Receipts)
+}
+
+func (p *past) swap(v *ValidatorShares) {
+	s := &v.Generations[0]
+	swap(&p.lowWatermark, &s.LowWatermark)
+	swap(&p.history, &s.History)
+	swap(&p.allHistory, &v.History)
+	swap(&p.handovers, &s.Handovers)
+	swap(&p.formerMembers, &s.Former)
+	swap(&p.former, &v.Former)
+	swap(&p.izar, &v.Izar)
+}
+
+// izarKey spares a duty the unpacking.
+func (r *row) izarKey() *izarkey.Holding {
+	switch {
+	case r.rest == wholePattern:
+		return r.pattern.Izar
+	case r.rest == nil || r.rest.past == nil:
+		return nil
 	}
-	swap(&more.entry, &s.Entry)
-	swap(&more.transcript, &s.Transcript)
-	swap(&more.credentials, &s.Credentials)
-	swap(&more.lowWatermark, &s.LowWatermark)
-	swap(&more.history, &s.History)
-	swap(&more.allHistory, &v.History)
-	swap(&more.receipts, &s.Receipts)
-	swap(&more.handovers, &s.Handovers)
-	swap(&more.formerMembers, &s.Former)
-	swap(&more.former, &v.Former)
-	swap(&more.izar, &v.Izar)
+	return r.rest.past.izar
 }
 
 func swap[T any](a, b *T) { *a, *b = *b, *a }
 
 // unpacker turns rows into validators, each in the memory of the last.
 type unpacker struct {
-	pattern *ValidatorShares
-	hadRest bool
-	v       ValidatorShares
-	held    [1]CertifiedShare
+	pattern    *ValidatorShares
+	rest, past bool // the last row had these
+	v          ValidatorShares
+	held       [1]CertifiedShare
 }
 
 func (u *unpacker) unpack(r row) *ValidatorShares {
 	if r.rest == wholePattern {
 		return r.pattern
 	}
-	if r.pattern != u.pattern || u.hadRest && r.rest == nil {
+	if r.pattern != u.pattern {
 		u.pattern, u.v, u.held[0] = r.pattern, *r.pattern, r.pattern.Generations[0]
 		u.v.Generations = u.held[:]
 	}
-	if u.hadRest = r.rest != nil; u.hadRest {
-		more := *r.rest
-		r.swap(&more, &u.v)
-	} else {
-		r.swap(nil, &u.v)
+	r.swap(&u.v)
+	if r.rest == nil && !u.rest {
+		return &u.v
 	}
+	more := *cmp.Or(r.rest, noRest)
+	if more.swap(&u.v); more.past != nil || u.past {
+		earlier := *cmp.Or(more.past, noPast)
+		earlier.swap(&u.v)
+	}
+	u.rest, u.past = r.rest != nil, more.past != nil
 	return &u.v
 }
 
@@ -98,7 +124,6 @@ type packer struct {
 	last     *ValidatorShares
 	v        ValidatorShares
 	held     [1]CertifiedShare
-	more     rest
 }
 
 // pack takes the row that the key has had, if any, since most changes leave the pattern as it is.
@@ -107,10 +132,16 @@ func (p *packer) pack(key tbls.PublicKey, v ValidatorShares, earlier *row) (r ro
 	if len(v.Generations) != 1 || v.Newest().PublicKey != key || v.Newest().Original != "" || v.Newest().Sharing.Original != "" {
 		return row{key: key, pattern: new(v), rest: wholePattern}
 	}
-	p.v, p.held[0], p.more = v, v.Generations[0], rest{}
+	p.v, p.held[0] = v, v.Generations[0]
 	p.v.Generations = p.held[:]
-	if r.swap(&p.more, &p.v); !sameBytes(&p.more, noRest) {
-		r.rest = new(p.more)
+	r.swap(&p.v)
+	var more rest
+	var gained past
+	if gained.swap(&p.v); !sameBytes(&gained, noPast) {
+		more.past = new(gained)
+	}
+	if more.swap(&p.v); !sameBytes(&more, noRest) {
+		r.rest = new(more)
 	}
 	if earlier != nil && earlier.rest != wholePattern && earlier.pattern != p.last {
 		p.note(earlier.pattern)

@@ -72,28 +72,20 @@ func (t *Validators) Has(key tbls.PublicKey) bool {
 
 // Find returns a validator, which only Set can change.
 func (t *Validators) Find(key tbls.PublicKey) (_ ValidatorShares, known bool) {
-	return t.findIn(nil, key)
+	v, isChanged := t.changed[key]
+	if r := t.row(&key); !isChanged && r != nil {
+		v = new(unpacker).unpack(*r)
+	}
+	if v == nil {
+		return ValidatorShares{}, false
+	}
+	return *v, true
 }
 
 // Get is Find, with a zero value for an unknown key.
 func (t *Validators) Get(key tbls.PublicKey) ValidatorShares {
 	v, _ := t.Find(key)
 	return v
-}
-
-// findIn allocates nothing, if it is given an unpacker.
-func (t *Validators) findIn(u *unpacker, key tbls.PublicKey) (_ ValidatorShares, known bool) {
-	v, isChanged := t.changed[key]
-	if r := t.row(&key); !isChanged && r != nil {
-		if u == nil {
-			u = new(unpacker)
-		}
-		v = u.unpack(*r)
-	}
-	if v == nil {
-		return ValidatorShares{}, false
-	}
-	return *v, true
 }
 
 // Set adds or replaces a validator.

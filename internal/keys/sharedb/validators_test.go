@@ -42,7 +42,8 @@ func expectTable(t *testing.T, table *Validators, want map[tbls.PublicKey]Valida
 	t.Helper()
 	seen := 0
 	for key, v := range table.Scan {
-		if seen++; !reflect.DeepEqual(v, want[key]) || !reflect.DeepEqual(table.Get(key), v) || !table.Has(key) {
+		if seen++; !reflect.DeepEqual(v, want[key]) || !reflect.DeepEqual(table.Get(key), v) || !table.Has(key) ||
+			(&Contents{Validators: *table}).IzarKey(key) != v.Izar {
 			t.Fatalf("got %+v, want %+v", v, want[key])
 		}
 	}

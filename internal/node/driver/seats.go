@@ -81,3 +81,12 @@ func (d *Driver) askUntil(question engine.Event, giveUp time.Duration, answer fu
 	}
 	d.platform.After(limitPause, func() { d.askUntil(question, giveUp, answer) })
 }
+
+// TidyStore is for a moment in each slot at which no attestation waits. The store of 500,000 seats is 70 MB, and a commit
+// would else rewrite it twice in an epoch, while a slot's votes wait.
+func (d *Driver) TidyStore() {
+	const manySeats = 20_000
+	if d.Running() && len(d.InService().Validators()) >= manySeats {
+		d.writes.push(write{tidy: true})
+	}
+}

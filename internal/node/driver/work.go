@@ -40,6 +40,7 @@ type queues struct {
 type write struct {
 	requests []slashing.SignRequest
 	save     *engine.SavePlans
+	tidy     bool // the slashing store may be rewritten now
 }
 
 func (d *Driver) makeQueues() {
@@ -92,6 +93,9 @@ func (d *Driver) write(writes []write) (done func()) {
 	}
 	if len(answers) == 0 {
 		_ = d.signer.Commit() // if this fails, the next commit writes the notes, and reports a failure of its own
+	}
+	if slices.ContainsFunc(writes, func(w write) bool { return w.tidy }) {
+		d.folder.Store.Tidy()
 	}
 	return func() {
 		stepAll(d, answers)()

@@ -15,6 +15,7 @@ const overloadSlots = 64
 
 // collectWhenQuiet collects a large heap's garbage just after each slot's deadline, if much has gathered.
 // Otherwise the heap fills when the attestations are under way, and one collection of 500 MiB takes a second of CPU.
+// A rewrite of its slashing store comes then too.
 // It also trades memory for time while the operator is overloaded.
 func (o *operator) collectWhenQuiet(ctx context.Context) {
 	var badSlots uint64
@@ -34,6 +35,9 @@ func (o *operator) collectWhenQuiet(ctx context.Context) {
 		changed := overloaded.Swap(needsRoom) != needsRoom
 		if large && o.Chain() != nil && !onDuty.Swap(true) {
 			changed = true
+		}
+		if large {
+			o.platform.Post(o.driver.TidyStore)
 		}
 		if changed || large && withGarbage > live+ampleHeap/4 {
 			runtime.GC() // which also moves the memory limit
