@@ -75,6 +75,7 @@ func (e *Engine) beginSlot(number duty.Slot) {
 	e.gate.beginSlot(number)
 	e.desk.BeginSlot()
 	e.words.BeginSlot()
+	e.roster.bookLanes(number)
 	start := e.Chain.Start(number)
 	e.slot = &slot{
 		parts:         &e.parts,

@@ -18,7 +18,7 @@ import (
 //
 //   - An attestation's leaf is its epoch's. The plan binds that leaf to one slot, and no process signs in its start slot.
 //   - Each other kind of duty has a lane, with leaves of its own in each period. Such a leaf is born in the period's first slot,
-//     and signs only in a process that had started before then, or that has regained it: see regain.go.
+//     and signs only in a process that had started before then, or that has regained or kept it: see regain.go and notes.go.
 //
 // Within that one process, the record refuses a second use.
 
@@ -51,14 +51,18 @@ func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss
 	if err != nil {
 		return nil, err
 	}
+	mayTake := g.mayTakeLeaf(v, s, kind)
 	for _, leaf := range timely {
-		if use, used := g.store.leaves.find(v.Izar, leaf); !used {
+		if use, used := g.store.leaves.find(v.Izar, leaf); !used && mayTake {
 			free = append(free, leaf)
-		} else if use.Message == m && mayMove {
+		} else if used && use.Message == m && mayMove {
 			free = append(free[:min(len(free), MostLeaves-1)], leaf)
-		} else if use.Message == m {
+		} else if used && use.Message == m {
 			free = []uint32{leaf}
 		}
+	}
+	if len(free) == 0 && !mayTake {
+		return nil, ErrClosed
 	}
 	if len(free) == 0 {
 		return nil, ErrNoLeaf
@@ -82,7 +86,7 @@ func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, 
 		return nil, ErrAwaitingPlan
 	case s < g.lanesFrom:
 		return nil, ErrClosed
-	case s >= g.firstOpen && s < g.firstOpenFor(v):
+	case s >= g.firstOpen && s < g.firstOpenFor(v.Operators):
 		return nil, ErrAwaitingClocks
 	}
 	return g.ownLeaves(v, s, lane, turn)
@@ -105,6 +109,10 @@ func (g *Guard) RecordUse(v *cluster.Validator, s duty.Slot, kind duty.Kind, use
 		return ErrLeafUsed
 	}
 	if !used {
+		if !g.mayTakeLeaf(v, s, kind) {
+			return ErrClosed
+		}
+		g.notes.spend(v.Izar, s, kind)
 		// An attestation needs no second fsync. Its durable record is the low watermark, which refuses the whole epoch.
 		g.store.leaves.note(v.Izar.Layout, use, kind != duty.KindAttestation)
 	}

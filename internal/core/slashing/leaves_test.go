@@ -161,7 +161,8 @@ func TestALanesLeafMustBeBornAfterTheStart(t *testing.T) {
 	r := newLeafRig(t)
 	r.sign(slashing.ErrNoLeaf, r.at(9, 1, propose(0, 6, 1)))
 	r.startIn(79, memdisk.New())
-	r.sign(nil, r.at(21, 1, propose(0, 80, 1)))
+	r.sign(slashing.ErrClosed, r.at(21, 1, propose(0, 80, 1))) // another process may have a note
+	r.sign(nil, r.at(21, 1, propose(0, 81, 1)))
 	r.startIn(80, memdisk.New())
 	r.sign(slashing.ErrNoLeaf, r.at(21, 1, propose(0, 81, 1)))
 	r.sign(slashing.ErrNoLeaf, r.at(21, 1, propose(0, 160, 1)))

@@ -37,17 +37,17 @@ func (g *Guard) LeaveFrom(peer cluster.OperatorID, s duty.Slot) (more bool) {
 func (g *Guard) FirstOpen(v *cluster.Validator) (_ duty.Slot, known bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	first := g.firstOpenFor(v)
+	first := g.firstOpenFor(v.Operators)
 	return first, first != closed
 }
 
-func (g *Guard) firstOpenFor(v *cluster.Validator) duty.Slot {
-	needed := 2 * cluster.Tolerated(len(v.Operators))
+func (g *Guard) firstOpenFor(members []cluster.OperatorID) duty.Slot {
+	needed := 2 * cluster.Tolerated(len(members))
 	if g.leftFrom == nil {
 		return g.firstOpen
 	}
 	later := make([]duty.Slot, 0, 16)
-	for _, member := range v.Operators {
+	for _, member := range members {
 		if s, heard := g.leftFrom[member]; heard && s > g.firstOpen {
 			later = append(later, s)
 		} else if heard {

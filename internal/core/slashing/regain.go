@@ -32,8 +32,13 @@ type tenureID struct {
 
 // tenure is our seat in one generation.
 type tenure struct {
+	pool       [32]byte
+	members    []cluster.OperatorID
+	key        *cluster.IzarKey
 	seatedFrom duty.Epoch // no other operator has had the seat since then
 	inherited  bool       // from the generation before
+	// noted has the leaves that we had before the start, each with the first slot that its note does not cover. It is shared as regained is.
+	noted map[uint32]duty.Slot
 
 	// A start forgets the rest.
 	heard    [txmss.Members][2]duty.Slot // the slot of each seat's latest word that has counted, by leadOf
@@ -56,13 +61,13 @@ func (g *Guard) tenureOf(v *cluster.Validator) *tenure {
 	id := tenureID{v.Izar.Key, v.Generation}
 	t := g.tenures[id]
 	if t == nil {
-		t = &tenure{words: map[uint32]uint8{}, regained: map[uint32]bool{}}
+		t = &tenure{words: map[uint32]uint8{}, regained: map[uint32]bool{}, noted: map[uint32]duty.Slot{}}
 		if before := g.tenures[tenureID{id.key, id.generation - 1}]; before != nil {
-			t.seatedFrom, t.regained, t.inherited = before.seatedFrom, before.regained, true
+			t.seatedFrom, t.regained, t.noted, t.inherited = before.seatedFrom, before.regained, before.noted, true
 		}
 		g.tenures[id] = t
 	}
-	if !t.inherited {
+	if t.pool, t.members, t.key = v.Pool, v.Operators, v.Izar; !t.inherited {
 		t.seatedFrom = max(t.seatedFrom, v.LowWatermark.Target)
 	}
 	return t
@@ -80,19 +85,15 @@ func (g *Guard) forgetWords() {
 
 // tenureBegins returns the first slot for which no other process can have signed from our seat.
 func (g *Guard) tenureBegins(v *cluster.Validator) duty.Slot {
-	return max(g.firstOpenFor(v), g.chain.FirstSlot(g.tenureOf(v).seatedFrom))
-}
-
-func (g *Guard) bornInTenure(v *cluster.Validator, born uint64) bool {
-	return g.chain.FirstSlot(duty.Epoch(born)) >= g.tenureBegins(v)
+	return max(g.firstOpenFor(v.Operators), g.chain.FirstSlot(g.tenureOf(v).seatedFrom))
 }
 
 // ownLeaves returns the leaves of a lane that we have in slot s, used or not, the newest first.
 func (g *Guard) ownLeaves(v *cluster.Validator, s duty.Slot, lane txmss.Lane, turn uint16) (leaves []uint32, _ error) {
 	born, err := v.Izar.Layout.LaneLeaves(lane, uint64(g.chain.EpochOf(s)), turn)
+	t, first := g.tenureOf(v), g.firstOpenFor(v.Operators)
 	for _, leaf := range born {
-		hasCome := duty.Epoch(leaf.Born) <= g.latestEpoch
-		if hasCome && (g.bornInTenure(v, leaf.Born) || g.tenureOf(v).regained[leaf.Leaf]) {
+		if duty.Epoch(leaf.Born) <= g.latestEpoch && g.has(t, first, leaf) {
 			leaves = append(leaves, leaf.Leaf)
 		}
 	}
@@ -121,7 +122,7 @@ func (g *Guard) wordsCountFrom(begins duty.Slot, kind duty.Kind) duty.Slot {
 func (g *Guard) GiveLeafWord(v *cluster.Validator, s duty.Slot) (word LeafWord) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s < g.firstOpenFor(v) || !g.cleared(v) || !g.inGeneration(v, s, duty.Header{Slot: s}) {
+	if s < g.firstOpenFor(v.Operators) || !g.cleared(v) || !g.inGeneration(v, s, duty.Header{Slot: s}) {
 		return word
 	}
 	word.Slot, g.lanesFrom = s, max(g.lanesFrom, s)

@@ -32,11 +32,12 @@ func TestALeafIsRegainedOnlyOnTheTimelyWordOfAllOthers(t *testing.T) {
 	r, all := newLeafRig(t), []uint32{9, 21, 23}
 	r.startIn(82, memdisk.New())
 	r.hears(82, all, 1, 2, 3)
-	r.offers(propose(0, 83, 1))
+	r.offers(propose(0, 84, 1))
 	r.hears(83, all, 1, 2, 2)
-	r.offers(propose(0, 83, 1))
+	r.offers(propose(0, 84, 1))
 	r.hears(83, all[1:], 3)
-	r.offers(propose(0, 83, 1), 21)
+	r.offers(propose(0, 83, 1)) // another process may have a note
+	r.offers(propose(0, 84, 1), 21)
 
 	r.hears(92, all, 1, 2, 3)
 	r.sign(slashing.ErrNoLeaf, r.at(23, 1, prefer(92, 1)))
@@ -103,7 +104,7 @@ func TestALeafThatIsOlderThanOurStartByThePeersClocksMustBeRegained(t *testing.T
 	r.guard.LeaveFrom(r.validator.Operators[2], 83)
 	r.sign(slashing.ErrNoLeaf, r.at(21, 1, propose(0, 83, 1)))
 	r.hears(82, []uint32{21}, 1, 2, 3)
-	r.offers(propose(0, 83, 1))
+	r.offers(propose(0, 84, 1))
 	if !r.guard.WantsLeafWord(r.validator, 1, 84) {
 		t.Error("it does not ask again for the words that came too soon")
 	}

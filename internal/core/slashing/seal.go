@@ -63,7 +63,7 @@ func (g *Guard) foundSeal(v *cluster.Validator, last storedPlan) bool {
 	if !last.sealed {
 		return false
 	}
-	first := g.firstOpenFor(v)
+	first := g.firstOpenFor(v.Operators)
 	if first == closed {
 		first = g.firstOpen
 	}

@@ -120,13 +120,18 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 	}
 	bornMS := r.cluster.StartMS(r.chain.FirstSlot(born))
 	startedSince := func(f scenario.Fault) bool {
-		return f.Do == scenario.Kill && bornMS+graceMS < f.ToMS && f.ToMS <= u.AtMS
+		return (f.Do == scenario.Kill || r.outlastsNote(v, f, u.Kind)) && bornMS+graceMS < f.ToMS && f.ToMS <= u.AtMS
+	}
+	justBefore := func(f scenario.Fault) bool {
+		return f.Do == scenario.Kill && f.ToMS <= u.AtMS && u.Slot <= r.slotAt(f.ToMS)+1
 	}
 	switch {
 	case u.Kind != laneKinds[(place-periodEpochs)/width]:
 		return "which is for another kind of duty"
 	case u.AtMS+graceMS < bornMS:
 		return "before that leaf's period began"
+	case slices.ContainsFunc(r.faults[u.From], justBefore):
+		return "in the slot after its start, which an earlier process's note may cover"
 	}
 	for _, start := range r.faults[u.From].Where(startedSince) {
 		if bar := r.barToRegaining(v, u, start, bornMS); bar != "" {
@@ -134,6 +139,20 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 		}
 	}
 	return ""
+}
+
+// outlastsNote reports whether a fault is a pause that its member must take for a start, and that no note can cover for a lane.
+// It has then gone past the end of the next slot, or well into a slot in which the lane had a duty.
+func (r *run) outlastsNote(v *validator, f scenario.Fault, kind string) bool {
+	const stallLimitMS = 1000
+	if f.Do != scenario.Pause {
+		return false
+	}
+	began, ended := r.slotAt(f.FromMS+graceMS), r.slotAt(f.ToMS-graceMS)
+	if ended <= began || f.ToMS-graceMS-r.cluster.StartMS(began+1) <= stallLimitMS {
+		return false
+	}
+	return ended > began+1 || slices.ContainsFunc(v.uses, func(u record.Use) bool { return u.Slot == ended && u.Kind == kind })
 }
 
 // barToRegaining returns why a partial's sender cannot have had each other member's word on its leaf since a start, or "".

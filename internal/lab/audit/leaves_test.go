@@ -54,6 +54,9 @@ func TestEachMisuseOfALeafIsFound(t *testing.T) {
 	}
 	lies := scenario.Fault{Operator: 4, Do: scenario.Lie, ToMS: 1}
 	restart := scenario.Faults{killed(1, 3, scenario.DiskIntact)}
+	paused := func(toMS int64) scenario.Faults { // beside a dead member
+		return scenario.Faults{{Operator: 1, Do: scenario.Pause, FromMS: 35_000, ToMS: toMS}, {Operator: 4, Do: scenario.Kill, ToMS: 200_000}}
+	}
 	for name, test := range map[string]struct {
 		faults scenario.Faults
 		uses   [][]record.Use
@@ -92,6 +95,15 @@ func TestEachMisuseOfALeafIsFound(t *testing.T) {
 		},
 		"older than a start, and used by another": {
 			restart, [][]record.Use{signs(duty.KindProposal, 2, blockLeaf, 2, 1, 2), signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf},
+		},
+		"in the slot after a start": {restart, [][]record.Use{signs(duty.KindProposal, 4, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf}},
+		"kept through a pause that ends in the next slot": {
+			paused(48_000), [][]record.Use{signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, nil,
+		},
+		"kept through a longer pause": {paused(52_000), [][]record.Use{signs(duty.KindProposal, 17, blockLeaf, 1, 1, 1)}, []Rule{WrongLeaf}},
+		"kept through a pause into a slot with a duty": {
+			paused(48_000), [][]record.Use{signs(duty.KindProposal, 4, blockLeaf, 1, 1, 2), signs(duty.KindProposal, 17, blockLeaf, 2, 1, 1)},
+			[]Rule{WrongLeaf},
 		},
 		"older than a start, and regained too soon": {
 			restart, [][]record.Use{signs(duty.KindProposerPreferences, 5, blockLeaf+2, 1, 1, 1)}, []Rule{WrongLeaf},
