@@ -49,7 +49,7 @@ func createPool(job Job, network duty.Network, all manifest.Roster) (manifest.Po
 		records = append(records, all[cluster.OperatorID(id)])
 	}
 	return folder.Init(dir, folder.InitOptions{
-		FirstFold: job.EarlyPool,
+		FirstFold: job.EarlyPool || job.OperatorsFrom != "", // those may be of v0.3.1
 		Definition: manifest.PoolDefinition{
 			Name:       "devnet",
 			Network:    network,
