@@ -55,7 +55,7 @@ A first draw left the share of time to chance. Two runs then had 4.3%, and lost 
 
 ### Causes
 
-`--fault-share 0.2 --runs 2 --slots 224` makes overlaps common. Before any fix, of 448 blocks and 896 attestations:
+`--fault-share 0.2 --runs 2 --slots 224` makes overlaps common. At `3fefb753`, of 448 blocks and 896 attestations:
 
 | Missed beside | Gloas: blocks | attestations | Izar: blocks | attestations |
 |---|---|---|---|---|
@@ -80,6 +80,8 @@ Seed 1, at `4c88b944`, before any fix. `one-faulty` has 38 kinds of fault in a c
 | `one-faulty` | 2,127 of 2,128 | 94.9% |
 | `far`, with bids | 279 of 280 | 89.3% |
 | `far`, self-built with 21 blobs | 269 of 280 | 70.7% |
+
+`3fefb753` landed 2,125, 279 and 272, and 94.9%, 89.3% and 72.5% within 2 s.
 
 ## The simulation
 
