@@ -31,8 +31,8 @@ type carrier struct {
 	segment atomic.Pointer[[]byte]
 }
 
-func (c *carrier) Relays(tunnel.Key) []tunnel.Key       { return slices.Collect(maps.Keys(c.lines)) }
-func (c *carrier) Lacks(_, _ tunnel.Key) bool { return false }
+func (c *carrier) Relays(tunnel.Key) []tunnel.Key { return slices.Collect(maps.Keys(c.lines)) }
+func (c *carrier) Lacks(_, _ tunnel.Key) bool     { return false }
 
 func (c *carrier) Send(forwarder tunnel.Key, to tunnel.Party, packet []byte) {
 	whole := message(kindPacket, binary.BigEndian.AppendUint64(to.Key[:], to.Process), packet)
