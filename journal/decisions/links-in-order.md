@@ -1,6 +1,6 @@
 # Links in the order of need
 
-**2027-01-08 · commit 49d65d11 · holds**
+**2027-01-08 · commit 49d65d11 · replaced by [one-dialler](one-dialler.md)**
 
 **Result:** On five cores, 200 operators set up in 138 s of CPU, where they took 702. When all of them restart, every possible duty lands from the second slot.
 **One target is missed:** what a restart costs each operator still grows with its peers.

@@ -1,6 +1,6 @@
 # One window for all redials
 
-**2027-01-05 · commit fdc3236b · holds**
+**2027-01-05 · commit fdc3236b · replaced by [one-dialler](one-dialler.md)**
 
 **Result:** An operator runs 16 redials at once, and more only while they bring links quickly. calm.yaml's 600 operators link on one machine of 8 cores in 91 s.
 
