@@ -12,7 +12,7 @@ import (
 const (
 	// leastRoom is the room for garbage however small the heap is. An operator of 300 seats fills it in some 20 slots.
 	leastRoom = 7 << 20
-	// ampleHeap is where a heap stops getting room to double. Half of a larger one is certificates, which make no garbage.
+	// ampleHeap is where a heap stops getting room to double. Much of a larger one is certificates, which make no garbage.
 	ampleHeap = 64 << 20
 )
 
@@ -22,7 +22,7 @@ var logHeap atomic.Int64
 // onDuty says that the engine runs, and the garbage of the start is gone.
 var onDuty atomic.Bool
 
-// overloaded gives a heap of any size room to double. Collections otherwise take a third of a large operator's CPU.
+// overloaded gives a heap of any size more than room to double. Collections otherwise take a third of a large operator's CPU.
 var overloaded atomic.Bool
 
 // noteLogHeap also gives a dropped log's memory back at once. A quiet operator might not collect for hours.
@@ -83,9 +83,9 @@ func roomFor(inUse int64) int64 {
 	share := inUse / 8
 	switch {
 	case overloaded.Load():
-		share = inUse
+		share = inUse + inUse/2
 	case onDuty.Load():
-		share = inUse / 2
+		share = inUse - inUse/8 // a slot's garbage is half of what the seats take
 	}
 	return max(leastRoom, min(inUse, ampleHeap), share)
 }

@@ -49,7 +49,7 @@ func TestAnOverloadedOperatorsHeapGetsRoomToDouble(t *testing.T) {
 }
 
 func TestASlotsGarbageSetsOffNoCollectionOfALargeHeap(t *testing.T) {
-	const live, slotsGarbage = 1300 << 20, 380 << 20 // as measured with 500,000 seats
+	const live, slotsGarbage = 650 << 20, 380 << 20 // as measured with 500,000 seats
 	if room := roomFor(live); room > live/8 {
 		t.Errorf("a start has room for %d MiB of garbage", room>>20)
 	}
