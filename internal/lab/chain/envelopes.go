@@ -48,9 +48,6 @@ func (s *server) submitGloasBlock(c *call) error {
 		details.Flaw = "its RANDAO reveal is not its proposer's"
 	}
 	block := signed.proposal(details)
-	if isHanded, err := s.takeHanded(c, block); isHanded {
-		return err
-	}
 	var published *publishedBlock // before the block lands, since a node that announces it must take its envelope
 	if details.Flaw == "" && s.checkVersion(c, duty.Slot(b.Slot)) == nil && s.validlySigned(block) {
 		published = s.proposals.publish(c.view, block.message.(duty.Header), bid)

@@ -35,7 +35,7 @@ func (s *server) events(c *call) error {
 
 	c.Header().Set("Content-Type", "text/event-stream")
 	stream := http.NewResponseController(c.ResponseWriter)
-	landed := s.world.nextLanding()
+	landed, handed := s.world.nextLanding(), s.world.handed.nextHanding(c.view.operator)
 	view := c.view
 	announced := map[string]string{}
 	for _, topic := range topics {
@@ -48,6 +48,8 @@ func (s *server) events(c *call) error {
 		case <-time.After(view.NextChange() - s.now()):
 		case <-landed:
 			landed = s.world.nextLanding()
+		case <-handed:
+			handed = s.world.handed.nextHanding(view.operator)
 		}
 		view = s.world.View(view.operator, s.now())
 		if view.isRestarting() {

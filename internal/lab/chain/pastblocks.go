@@ -88,15 +88,16 @@ func (s *server) pastBidBlock(c *call) error {
 		c.Header().Set(versionHeader, ethspec.Izar)
 		signed := heze.Wrap(unsignedIzarBlock(q, bid))
 		body, err := signed.MarshalSSZ()
-		if err := errors.Join(err, s.noteServed(b, body)); err != nil {
+		if err != nil {
 			return err
 		}
+		w.handed.noteServed(b, body)
 		return c.sendEncoded(signed, nil)
 	}
 	draft := &apigloas.BlockContents{Block: blockAround(&gloas.SignedExecutionPayloadBid{Message: bid}, q, noiseFrom(b.root))}
 	s.setSyncBits(c.view, b, draft.Block.Body.SyncAggregate)
 	message := builders.FormsOf(s.network, draft).Block
-	return s.sendToHandOn(c, b, message, nil)
+	return s.sendBidBlock(c, b, message)
 }
 
 func (s *server) setSyncBits(view View, b block, aggregate *altair.SyncAggregate) {

@@ -30,6 +30,9 @@ func (s *server) submitAttestations(c *call) error {
 }
 
 func (s *server) submitBlock(c *call) error {
+	if isHanded, err := s.takeHanded(c); isHanded {
+		return err
+	}
 	if c.checkGloasHeader() == nil {
 		return s.submitGloasBlock(c)
 	}
@@ -46,9 +49,6 @@ func (s *server) submitOlderBlock(c *call, read func(body []byte, ssz bool) (sub
 	}
 	if s.world.underGloas(block.duty.Slot) {
 		return badRequest(errors.New("since Gloas, a block holds a bid, and no payload or header of one"))
-	}
-	if isHanded, err := s.takeHanded(c, block); isHanded {
-		return err
 	}
 	return s.take(c, block)
 }
