@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// mostAsked is how many fellows are asked in a slot. Of so many members of one committee, one is honest.
-	mostAsked = 3
+	// mostAsked is how many fellows are asked in a slot. It bounds our memory, and leaves room for all committees' liars.
+	mostAsked = 32
 	// turn is how long a fellow has before we ask the next too.
 	turn = 50 * time.Millisecond
 	// barredSlots is how long we ask nothing of a fellow whose block our node has not taken.
@@ -161,7 +161,7 @@ func (c *Courier) hand(e *errand, parent duty.Root, signed []byte) {
 		return
 	}
 	c.Log.Debug("our beacon node has not taken a fellow's block", "slot", e.slot, "peer", e.handing.id, "error", err)
-	if !errors.Is(err, beacon.ErrOtherBlock) && e.headAt.IsZero() {
+	if !errors.Is(err, beacon.ErrOtherBlock) {
 		c.barredUntil[e.handing.id] = e.slot + barredSlots
 	}
 	e.handing = nil

@@ -186,6 +186,19 @@ func TestLiarsNeitherLoadOurNodeNorKeepTheBlockFromIt(t *testing.T) {
 	}
 }
 
+func TestManyLiarsThatSightAtOnceKeepNoFellowFromBeingAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := newFellows(t, 14, 2*time.Second)
+		all[1].lag = time.Second
+		for _, liar := range all[2:] {
+			liar.lag, liar.lie = 0, func(id, *message) {}
+		}
+		if waits := all.play(2, 12); slices.Max(waits) != time.Second+3*trip+importTime {
+			t.Errorf("the node had the blocks after %v", waits)
+		}
+	})
+}
+
 func TestABlockThatWasNotAskedForIsDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all := newFellows(t, 4, 0)
