@@ -17,4 +17,8 @@
 A member that comes back, or is cut off, then stops by itself. The price is that imported keys stop after L epochs with no finality or no execution node, and that the flag waits as long. With an L of days, both should be rare.
 It needs a new fold, a model, and a second import of each key that has no address in its record. It binds only once 2f + 1 members have it, and members on v0.3.1 do not. A members' claim must not count, since a thief of the hot key can release that. It was too large for the day.
 
+**A cheaper form, also not built.** The second pool deals a key only once its claim is final, and its members then wait for two epochs with no vote. So the first committee has been silent for two epochs since the claim was taken. A member then need not keep proving its claim: it must prove it once after each such silence, before it signs again. The flag waits no longer, and a key that votes on pays nothing. A member that is back after two epochs would need its execution node for one proof of each imported key. It still needs the claim's address, a model, and a rule for votes that were signed and never reached the chain.
+
+**Why the flag is not simply removed.** Its owner has the whole key, and would run it in a plain client at the same risk. A key whose pool is lost can now come here by [consolidation](../../docs/integrations.md#bring-the-stake-with-no-key) instead, which has no such risk.
+
 **Test.** Expected to fail: `TestRiskSlashingGivesNoKeyASecondCommittee`. That counts shares, so the fix needs a successor that counts signatures.

@@ -89,7 +89,7 @@ func liveDoubts(keys []tbls.PublicKey, watch Watch) (doubts []Doubt, _ error) {
 	}
 	voting, err := watch(keys)
 	for _, key := range voting {
-		doubts = append(doubts, doubtOfHolders(key, "it has voted elsewhere, or at members on an earlier release"))
+		doubts = append(doubts, doubtOfHolders(key, "it votes or has voted, so it runs elsewhere, or at members on an earlier release"))
 	}
 	return doubts, err
 }
