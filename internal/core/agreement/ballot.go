@@ -132,7 +132,7 @@ func (v *HeadVote) Settled() bool {
 	if v.Consensus != nil {
 		return v.leaderless.Settled()
 	}
-	return v.ballot.Decision() != nil
+	return v.ballot.Decision() != nil && !v.ballot.Provable() // a liar may have marked towards us alone
 }
 
 // Round implements Rules.

@@ -133,3 +133,37 @@ func TestANearCommitteeWaitsOnceForSightingsThatDoNotCome(t *testing.T) {
 		t.Errorf("a mark had no proof: %v; the votes landed after %v", bare, n.landed)
 	}
 }
+
+// Only the last of the three marks that member 3 gets has a proof. If its sender lies, the others need the mark of 3.
+func TestAMemberThatDecidesBeforeItHasCheckedAProofStillMarks(t *testing.T) {
+	t.Parallel()
+	const s = firstSlot + 2
+	n := newChainNetwork(t, 4)
+	n.runTo(s, -step)
+	n.members[2].headless, n.members[3].headless = true, true
+	var proof []qbft.Sighting
+	var last *wire.Consensus
+	marked := false
+	n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		m, votes := f.(*wire.Consensus)
+		if marked = marked || votes && m.Marked && from == 3; !votes || to != 3 {
+			return f
+		}
+		if m.Marked && from == 2 {
+			last, proof = m, m.Sightings
+		}
+		return nil
+	}
+	n.runTo(s, 2*grace)
+	for _, from := range []cluster.OperatorID{1, 2, 4} {
+		votes := &wire.Votes{Slot: s, Kind: duty.KindAttestation, Value: last.Value}
+		votes.Votes = []wire.FirstVote{{Committee: last.Instance.Committee, Marked: true}}
+		if from == 4 {
+			votes.Votes[0].Sightings = proof
+		}
+		n.post(3, engine.Received{From: from, Frame: wire.Encode(n.now, votes)})
+	}
+	if n.runTo(s, 4*grace); !marked || !n.members[3].released[s] {
+		t.Errorf("member 3 has marked: %v, and signed: %v", marked, n.members[3].released[s])
+	}
+}
