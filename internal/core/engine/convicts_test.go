@@ -10,16 +10,18 @@ import (
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
 // crowded is a committee whose validators all attest in one slot of each epoch. Members 1 and 2 never collect there.
 type crowded struct {
 	*network
 	epoch duty.Epoch
+	lead  duty.Slot // how long before that slot the liars lie, and the pairings are counted
 }
 
 // run runs the next epoch's slot. The partials of member 1 come first, and then those of member 2.
-// It returns the pairings of each collector, and wants every signature.
+// It returns the pairings of all members, and wants every signature.
 func (c *crowded) run(liars ...cluster.OperatorID) (pairings int) {
 	c.t.Helper()
 	c.epoch++
@@ -29,14 +31,14 @@ func (c *crowded) run(liars ...cluster.OperatorID) (pairings int) {
 	}
 	update := engine.Duties{Kind: duty.KindAttestation, Epoch: c.epoch}
 	for v := range duty.ValidatorIndex(slotsPerEpoch) {
-		update.Duties = append(update.Duties, duty.Duty{Kind: update.Kind, Slot: s, Validator: v})
+		update.Duties = append(update.Duties, duty.Duty{Kind: update.Kind, Slot: s, Validator: v, CommitteeLength: 1 << 40})
 	}
 	for id := range c.members {
 		c.post(id, update)
 	}
 	c.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
 		p, arePartials := f.(*wire.Partials)
-		if !arePartials || p.Instance.Slot != s {
+		if !arePartials || p.Instance.Slot != s-c.lead {
 			return f
 		}
 		for k := 0; k < len(p.Signatures) && slices.Contains(liars, from); k++ {
@@ -46,17 +48,19 @@ func (c *crowded) run(liars ...cluster.OperatorID) (pairings int) {
 		c.delayed[at] = append(c.delayed[at], func() { c.post(to, sent) })
 		return nil
 	}
-	c.runTo(s, -step)
+	c.runTo(s-c.lead, -step)
 	c.pairings = 0
+	c.runTo(s-c.lead+1, -step)
+	pairings = c.pairings
 	c.runTo(s+1, -step)
 	if got, want := len(c.submitters[s]), slotsPerEpoch*len(c.collectors(s)); got != want {
 		c.t.Errorf("beside the liars %v, %d of %d signatures were submitted", liars, got, want)
 	}
-	return c.pairings / len(c.collectors(s))
+	return pairings
 }
 
 func newCrowded(t *testing.T, size int) *crowded {
-	return &crowded{newChainNetwork(t, size), chain.EpochOf(firstSlot)}
+	return &crowded{network: newChainNetwork(t, size), epoch: chain.EpochOf(firstSlot)}
 }
 
 func TestOnePairingASlotServesAllDutiesBesideAMemberThatKeepsLying(t *testing.T) {
@@ -64,8 +68,8 @@ func TestOnePairingASlotServesAllDutiesBesideAMemberThatKeepsLying(t *testing.T)
 	for _, size := range []int{4, 7} {
 		c := newCrowded(t, size)
 		c.run(1)
-		if pairings := c.run(1); pairings != 1 {
-			t.Errorf("of %d members, each collector made %d pairings", size, pairings)
+		if pairings := c.run(1); pairings != c.committee().F()+1 {
+			t.Errorf("of %d members, the collectors made %d pairings", size, pairings)
 		}
 	}
 }
@@ -84,7 +88,25 @@ func TestOneConvictOfSevenClearsNoSecondLiar(t *testing.T) {
 	c := newCrowded(t, 7)
 	c.run(1)
 	c.run(1, 2)
-	if pairings := c.run(1, 2); pairings != 2 {
-		t.Errorf("each collector made %d pairings", pairings)
+	if pairings := c.run(1, 2); pairings != 2*3 {
+		t.Errorf("three collectors made %d pairings", pairings)
+	}
+}
+
+func TestOnePairingServesAllOfASlotsEarlySelections(t *testing.T) {
+	t.Parallel()
+	c := newCrowded(t, 7)
+	c.lead, c.now = duty.SelectionLead, chain.Start(firstSlot-3)
+	c.chain = &duty.Chain{
+		Genesis: chain.Genesis, SlotLength: chain.SlotLength, SlotsPerEpoch: slotsPerEpoch, Deadline: chain.Deadline,
+		GenesisValidatorsRoot: chain.GenesisValidatorsRoot, AggregatorsPerCommittee: 1,
+	}
+	for _, id := range c.committee().Members {
+		c.start(id, memdisk.New())
+	}
+	c.withChain()
+	c.run(1)
+	if pairings := c.run(1); pairings > 7 {
+		t.Errorf("seven members made %d pairings", pairings)
 	}
 }

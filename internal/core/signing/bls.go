@@ -227,7 +227,7 @@ func (b *blsScheme) expectsAll() bool {
 func (b *blsScheme) expectsAllOthers(set *partialSet) bool {
 	convicts := b.convicts(set)
 	for place, id := range set.validator.Operators {
-		if !convicts.Has(place) && !b.concurs(id) {
+		if !convicts.Has(place) && !b.concurs(id) && !b.ID.Kind.Unhurried() {
 			return false
 		}
 	}

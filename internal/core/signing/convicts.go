@@ -6,15 +6,16 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/instance"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // This file spares a busy collector its pairings beside a member that keeps sending bad partials.
 //
-// The partials of all members need no pairing, since 2f+1 of them are true. A convict is a member whose partial for a vote
-// of this very slot has failed a pairing. It is one of the f, so the same holds for the partials of all the others.
+// The partials of all members need no pairing, since 2f+1 of them are true. A convict is a member whose partial
+// in this very slot has failed a pairing. It is one of the f, so the same holds for the partials of all the others.
 // A suspect would not do: it may have been mended since, and another member may have begun to lie.
 
-// doubtsForATrial is how many of a suspect's partials for one slot's votes make it worth checking one.
+// doubtsForATrial is how many of a suspect's partials in one slot make it worth checking one.
 const doubtsForATrial = 4
 
 // standing is what the present slot has shown of a suspect.
@@ -23,9 +24,15 @@ type standing struct {
 	convicted bool
 }
 
+// heedsConvicts is true of the kinds that every seat signs in every epoch. No other is worth a signature that more than
+// f liars could spoil: a block is worth more, and a registration is kept.
+func (b *blsScheme) heedsConvicts() bool {
+	return b.ID.Kind.WaitsForHead() || b.ID.Kind == duty.KindEarlySelection
+}
+
 // doubt takes a partial, even one that its duty no longer needs, and may have it checked by itself.
 func (b *blsScheme) doubt(set *partialSet, from cluster.OperatorID, partial tbls.Partial) {
-	if !b.ID.Kind.WaitsForHead() || !b.Collects() || !b.suspects(from) || !set.sameBasis.Has(partial.X-1) {
+	if !b.heedsConvicts() || !b.Collects() || !b.suspects(from) || !set.sameBasis.Has(partial.X-1) {
 		return
 	}
 	s := b.desk.standings[from]
@@ -41,14 +48,14 @@ func (b *blsScheme) doubt(set *partialSet, from cluster.OperatorID, partial tbls
 
 // convict takes a member whose partial has failed, on the signing root and the share that it claimed.
 func (b *blsScheme) convict(culprit cluster.OperatorID) {
-	if b.ID.Kind.WaitsForHead() && culprit != b.Self && b.ID.Slot >= b.DoubtUntil {
+	if b.heedsConvicts() && culprit != b.Self && b.ID.Slot >= b.DoubtUntil {
 		b.desk.standings[culprit] = standing{convicted: true}
 	}
 }
 
 // convicts returns the places of a set's convicts. It is empty if there are more than f, or if any other member is a suspect.
 func (b *blsScheme) convicts(set *partialSet) (places instance.Places) {
-	if len(b.desk.standings) == 0 || !b.ID.Kind.WaitsForHead() {
+	if len(b.desk.standings) == 0 || !b.heedsConvicts() {
 		return 0
 	}
 	for place, id := range set.validator.Operators {
