@@ -12,6 +12,7 @@ We keep the rule: a forgotten upgrade is common and lasts, while this takes a ly
 Tried too: the first node counts as left behind only after an epoch with no block. The marked test still lands 8 of 22, and each forgotten upgrade would cost an epoch.
 
 **Lead.** A lying node cannot forge the proposer's signature on its head under the new fork, and the first node has that proposer's key. The simulated chain signs no header, so this was not built.
+So a program can cure it, and it is left for its cost. The simulated chain's strangers need keys, and its blocks true roots. Under Izar the check is of a leanXMSS signature. And a check that failed for an honest client's answer would cost a forgotten upgrade every duty, where this bug costs a few empty slots' votes beside two forged nodes.
 
 **Not built.** The peers' word would not decide it. If over f members have such a fallback, their words confirm each other. If only first nodes count, a committee whose first nodes are all old never crosses.
 

@@ -26,6 +26,8 @@ The pool's status and alerts name a lock-out as `locked_out`. The rest of this e
 
 **Fix.** Only of what was said. The status asked the absent members to come back, although one that has been down since an earlier epoch comes back fenced. It and the runbook now say so, and that only finality or a vouch helps then.
 
+**Every cure has a price.** [A rival of the epoch plan](../decisions/notes-in-place-of-plans.md) lands every possible duty in seven of this bug's eight cases. Its entry proves that a rule which forgives an absence of A slots must refuse an unforeseen vote for A slots, and has the six scenarios that then fail.
+
 **The first forecast** is [described with the search](../evidence/recovery-rules.md#the-forecast-as-tried). It was run again on `c99aaf23`, with each run's first epoch exempted, and failed seven fault scenarios in virtual time:
 
 | Scenarios | Lost | Why |

@@ -13,6 +13,8 @@ Run 1 is a short absence, after which every duty is owed at once, with or withou
 So a rule that follows a validator to an earlier slot, or to a higher source, must give up the short absence. [The rival rule](../decisions/epoch-plan.md) did that for the slot.
 The argument does not cover a move to a later slot. But a new draw moves about half of the waiting validators to an earlier one, so no rule that keeps both promises lands 99% after an early reshuffle.
 
+[Notes in place of plans](../decisions/notes-in-place-of-plans.md) follow a rising source after 16 to 32 slots, and land 191 of `reshuffle-early`'s 211. By that entry's bound, no rule follows sooner than it forgives an absence.
+
 **Mended: `move-later`.** The process that wrote a plan moves it to a later slot, if it has not signed, confirmed or adopted in the epoch (`core/recovery/move.go`). No frame or format has changed, and a member of v0.3.0 just keeps its plan.
 `scenarios/brief/reshuffle-early.yaml` lands 182 of 211 possible duties in virtual time, where it landed 158. It costs an fsync in each slot in which plans move.
 

@@ -19,9 +19,11 @@ The same events lose nothing under BLS, or if others propose half of the blocks.
 
 **What is fixed.** A start that the keeper proves [keeps its pass](../decisions/kept-pass.md), so crashes and `splitkey restart` no longer stop that chain: `TestCrashesWhileIzarsChainLacksItsBlocksNeedNoVouch`.
 
+A reboot that finds [a sealed plan](../decisions/sealed-plan.md) for its epoch passes too, which it does once the chain has not justified for two epochs: `TestRebootsWhileIzarsChainLacksItsBlocksFindTheirSeals`. That leaves lost and old disks, as in the scenario, and absences across an epoch's start.
+
 **Why the rest is not.** In `model/chainlog`, a view from an old head or a sparse one slashes: the controls `oldHead` and `sparseHead`. The rule on blocks keeps a member from trusting a fork that finality has left. A chain that has stopped looks the same to it. A clearing for blocks alone would not help either: a pool with most of the blocks has most of the stake, so nothing finalises without its votes, and two members with no store cannot vote without finality. No pool proposes so many of a public network's blocks.
 
-**No rule can close the bug,** even for intact disks. `TestRebootsWithoutFinalityLookLikeRestoresPastAHandover` in `model/startcheck` plays two runs. In the first, the members reboot on a chain that is too sparse for a view. In the second, a refresh became final on a fork that their nodes lack, they handed over, and all are restored. Each has the same disk and memory in both, and hears the same. Any pass that starts the first chain lets the old shares sign over the new ones' watermark in the second. Only a person can tell them apart, which is the vouch. The gap in the blocks that leads there is [M1160](M1160.md), which has a proof of its own.
+**No rule can close the bug.** An empty disk holds no promise, so this argument stands beside the seal. `TestRebootsWithoutFinalityLookLikeRestoresPastAHandover` in `model/startcheck` plays two runs. In the first, the members reboot on a chain that is too sparse for a view. In the second, a refresh became final on a fork that their nodes lack, they handed over, and all are restored. Each has the same disk, empty or with no seal of that epoch, and the same memory in both, and hears the same. Any pass that starts the first chain lets the old shares sign over the new ones' watermark in the second. Only a person can tell them apart, which is the vouch. The gap in the blocks that leads there is [M1160](M1160.md), which has a proof of its own.
 
 **Tests.** Marked as expected to fail: `TestMembersThatRestartWhileIzarsChainLacksTheirBlocksAreCleared` (`internal/lab/virtual`), which is the scenario as it first failed.
 `scenarios/faults/all-duties-across-izar.yaml` has the same events with `proposal_share: 0.5`, and passes. `TestNoVouchStartsAChainThatRestartsUnderIzarHaveStopped` plays the table's second row, in which nothing lands now.

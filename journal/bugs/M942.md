@@ -4,13 +4,15 @@
 
 **Found by.** A reading of the journal, which had it as an accepted cost.
 
-**How it shows.** A member is back too late in the handover's epoch, and the validators miss the next one. If finality stops just after the switch is justified, the stop lasts until finality resumes, or until a person vouches.
+**How it shows.** A member is back too late in the handover's epoch, and the validators miss the next one. If finality stops just after the switch is justified, the stop lasts until finality resumes.
 
 **Cause.** The member's view shows the switch, so it is not cleared, and only two others plan. We had first blamed signing limits that the other two store too early. Their logs show that they store none.
 
 **Fix.** A proven start [keeps its pass](../decisions/kept-pass.md). After a reboot, the former members see just what they would see had this one and the dead one handed over beside a liar, and had this one been restored. `TestARebootAtADueSwitchLooksLikeARestorePastItsHandover` in `model/startcheck` plays both runs: any pass that saves the epoch in the first slashes in the second.
 Its move is a refresh, so the new members are the former ones, and there is nobody else to ask.
 A smaller margin before the epoch's end would only move the moment.
+
+**[The seal](../decisions/sealed-plan.md) does not help.** It is a promise not to hand over, and here the chain finalises and the handover is due. Any such promise must end before the handover that is wanted. So there is always an epoch in which a disk says that a handover may come, and a reboot in that epoch has the two runs above. If finality stops, seals resume two epochs later.
 
 **What could narrow it** is the new members' word, where the dead member has no new seat, as in the marked test. 2f + 1 of them, each running since before the switch was due, would say during an epoch that they have never voted, and will not in this one. The former members would then sign in that epoch.
 That alone can slash. A certificate may exist all the same, and a later vote over its watermark can surround theirs. So each new member must also take their source as its lowest. That adds a step to every epoch of such a move, and joins the proofs of two generations. It was neither modelled nor built.

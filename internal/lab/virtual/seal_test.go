@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 // sparse is a chain that gives no start a view once finality has stopped in a slot.
@@ -46,6 +48,22 @@ func TestRestartsOnASparseChainWithoutFinalityCostOnlyTheTimeAway(t *testing.T) 
 	})
 }
 
+// The pool proposes every block. The first restarts cost the period's blocks, and so finality. The next period begins in slot 16.
+func TestRebootsWhileIzarsChainLacksItsBlocksFindTheirSeals(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Allow: mayMissDuties, Scenario: `{validators: 4, slots: 22, slots_per_epoch: 2,
+  gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0, own_blocks: true, proposal_share: 1, block_kb: 4, spare_ceremonies: true}`}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		for _, slot := range []float64{2.4, 10.8} {
+			n.RunTo(slot)
+			restartAll(n, 1, 2)
+		}
+		n.RunTo(13)
+		expectPassBySeal(n, true, 1, 2)
+		n.ExpectAllLanded(16, 22)
+	})
+}
+
 func upgrade(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 	return nil, p.Upgrade(ctx)
 }
@@ -68,9 +86,15 @@ func TestAnEarlyPoolGetsSealsOnlyOnceItHasUpgraded(t *testing.T) {
 				n.RunTo(n.Now() + 1)
 				n.Pool.Do(upgrade)
 				records := n.Pool.Log().Records
-				if n.Pool.Do(upgrade); n.Pool.Log().Records != records || n.Now() > 56 {
+				if n.Pool.Do(upgrade); n.Pool.Log().Records != records || n.Now() > 52 {
 					n.T.Errorf("by slot %.1f, a second upgrade has written %d records", n.Now(), n.Pool.Log().Records-records)
 				}
+			}
+			n.RunTo(52)
+			reader, node := n.Pool.Onlooker()
+			findings := must(watch.Look(n.T.Context(), must(watch.ReadRoster(n.T.Context(), reader)), node, time.Minute)).Findings
+			if must(0, reader.Close()); strings.Contains(fmt.Sprint(findings), "upgrade_due") == upgrades {
+				n.T.Errorf("the pool's status has %+v", findings)
 			}
 			n.RunTo(90)
 			restartAll(n, 1, 2)

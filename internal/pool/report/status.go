@@ -32,6 +32,9 @@ type LogSummary struct {
 	// Witnesses still keep the pool's log. It is empty once that is on the chain.
 	Witnesses []cluster.OperatorID `json:"witnesses,omitempty"`
 
+	// AdmitsOldReaders says that v0.3.1 can still read the whole log, which `pool upgrade` ends.
+	AdmitsOldReaders bool `json:"admits_old_readers,omitempty"`
+
 	Silent   []cluster.OperatorID `json:"silent,omitempty"`
 	Outdated []cluster.OperatorID `json:"outdated,omitempty"` // these must upgrade before this release can migrate the pool
 	Forked   []cluster.OperatorID `json:"forked,omitempty"`   // these name other final records than ours

@@ -315,6 +315,10 @@ var (
 		cause: "other_release", severity: Note, title: "Operators run another release than this one",
 		fix: "Upgrade whichever is behind. Only releases that follow one another are sure to work together.",
 	})
+	upgradeDue = define(kind{
+		cause: "upgrade_due", severity: Note, title: "Every operator runs this release, and the log still admits v0.3.1",
+		fix: "Run `splitkey pool upgrade`, and again after the delay. Until then, restarts without finality can stop validators.",
+	})
 )
 
 // What the log says.

@@ -36,6 +36,10 @@ func (j *judge) judgeOperators() {
 			operator.Backup, operator.BackupAge = c.Backup, time.Duration(min(c.BackupMinutes, mostBackupMinutes))*time.Minute
 		}
 	}
+	isBehind := func(o Operator) bool { return o.Release != buildinfo.Version() }
+	if j.Roster.Log.AdmitsOldReaders && !slices.ContainsFunc(j.report.Operators, isBehind) {
+		j.findings.add(upgradeDue, subject{text: "the log has not been upgraded"})
+	}
 	for _, shared := range j.Roster.Shared {
 		j.findings.add(sharedCause, subject{text: shared.String()})
 	}
