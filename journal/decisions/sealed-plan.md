@@ -40,6 +40,8 @@ The record says so in a field that our own build treats as unknown too. A typed 
 ## What it costs
 
 A handover waits only in a sealed epoch, or after a start that neither owns its epoch nor has one of its last two plans. If other members have stored limits meanwhile, the key misses that epoch.
+So two members that are away for over an epoch, and return with their switch due, hand over one epoch later than before. Their disks look like old images of members that have sealed it. We learnt that from an existing test, which now has both results.
+A generation whose switch v0.3.1 can read is never sealed, so its handover never waits. A pool that has not upgraded thus loses nothing either.
 The first two epochs without finality have no seal, and nor has a start across an epoch's edge. A pool that has not upgraded gains nothing.
 
 ## Checks

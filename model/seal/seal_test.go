@@ -141,7 +141,7 @@ func (r rules) starts(s state, next func(string, state)) {
 // mayLimit is line 3 of the rule.
 func (r rules) mayLimit(s state, generation int8) bool {
 	switch {
-	case s.isOld:
+	case s.isOld, generation < r.oldReads && r.flaw != oldReadsSwitch:
 		return generation < r.oldReads
 	case r.flaw == storedIsExcuse && s.limit[generation] != 0:
 		return true

@@ -9,10 +9,11 @@ import (
 // Its promises cover the next slot, and a booking must be older than they are to outlast a stall.
 const bookedAhead = 3
 
-// bookLanes books the coming slots whose proposers are all known. The fork draws its first proposers anew.
-func (r *roster) bookLanes(present duty.Slot) {
+// bookLanes books the coming slots whose proposers are all known.
+// The fork draws its first proposers anew, and a node may not know them until it has a block of the fork.
+func (r *roster) bookLanes(present, head duty.Slot) {
 	chain := r.cfg.Chain
-	if !chain.RulesAt(present).HashBased {
+	if !chain.RulesAt(min(present, head)).HashBased {
 		return
 	}
 	isListed := func(s duty.Slot) bool { return r.listed[dutyList{duty.KindProposal, chain.EpochOf(s)}] }

@@ -318,6 +318,12 @@ func TestASigningLimitAskedForJustAfterAStallCoversTheStall(t *testing.T) {
 		}
 	}
 	n.post(1, ask)
+	if n.drain(); !errors.Is(answer.Err, slashing.ErrSealed) {
+		t.Fatalf("another image may have sealed the epoch, and the answer was %+v", answer)
+	}
+	unsealed := slashing.OldReaders{ReadOn: true, SeeEnd: map[cluster.GenerationID]bool{ask.Validator.GenerationID(): true}}
+	n.post(1, engine.OldReaders{Pool: ask.Validator.Pool, OldReaders: unsealed})
+	n.post(1, ask)
 	if n.drain(); answer.Err != nil {
 		t.Fatalf("got %+v, want %+v", answer, want)
 	}

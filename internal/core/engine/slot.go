@@ -75,7 +75,7 @@ func (e *Engine) beginSlot(number duty.Slot) {
 	e.gate.beginSlot(number)
 	e.desk.BeginSlot()
 	e.words.BeginSlot()
-	e.roster.bookLanes(number)
+	e.roster.bookLanes(number, e.heads.Latest().Slot)
 	start := e.Chain.Start(number)
 	e.slot = &slot{
 		parts:         &e.parts,

@@ -50,7 +50,8 @@ func (m *Machine) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) 
 	}
 	// The seal rule. Until our latest epoch has begun, a later process can start in the one before, and find that one's seal.
 	s := &m.since
-	if !m.hasBegun(m.Chain.FirstSlot(s.epoch)) || m.Guard.MayBeSealed(v, s.epoch, s.epoch >= s.firstOwned || m.ownsByProof(v)) {
+	isEarly := s.epoch > 0 && !m.hasBegun(m.Chain.FirstSlot(s.epoch))
+	if isEarly || m.Guard.MayBeSealed(v, s.epoch, s.epoch >= s.firstOwned || m.ownsByProof(v)) {
 		return slashing.ErrSealed
 	}
 	return nil

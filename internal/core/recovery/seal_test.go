@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 )
 
-// planning returns a member in slot 52 that has planned epochs 4 and 5 with two sources. old is nil while v0.3.1 reads on.
+// planning returns a member in slot 52 that has planned epochs 4 and 5 with two sources. old is nil while the log is unread.
 func planning(t *testing.T, old *slashing.OldReaders, first, second duty.Epoch) *operator {
 	o := owner(t, 41)
 	if old != nil {
@@ -77,7 +77,8 @@ func TestWhichPlansAreNotSealed(t *testing.T) {
 	limited.limitsAt(limited.limitAt(4, 6), 4, 6)
 	limited.plansSurely(52, 1)
 	for name, o := range map[string]*operator{
-		"v0.3.1 reads on":         planning(t, nil, 1, 1),
+		"the log is unread":       planning(t, nil, 1, 1),
+		"v0.3.1 reads on":         planning(t, &slashing.OldReaders{ReadOn: true}, 1, 1),
 		"v0.3.1 reads the switch": planning(t, seesEnd, 1, 1),
 		"the source is new":       planning(t, shutOut, 1, 4),
 		"the last source was new": planning(t, shutOut, 3, 3),
@@ -141,4 +142,19 @@ func TestAViewEndsASealsPassOnlyIfItProvesItWrong(t *testing.T) {
 		o.do(func() { o.HearView(view) })
 		o.expectPass(passes)
 	}
+}
+
+// A later process could start in epoch 5, and find its seal. Before genesis there is none.
+func TestNoLimitIsGivenInAStartEpochThatHasNotBegun(t *testing.T) {
+	o := planning(t, shutOut, 1, 4)
+	o.runTo(60, -900*ms)
+	o.start(o.image())
+	o.expectLimit(slashing.ErrSealed)
+	o.runTo(60, midSlot)
+	o.expectLimit(nil)
+
+	o = newOperator(t, 0, -midSlot)
+	o.start(o.disk)
+	o.do(o.hearClocks)
+	expect(t, "a limit before genesis", o.CheckSigningLimit(o.validator(0), o.limitAt(0, 1)), nil)
 }

@@ -220,7 +220,7 @@ const viewsEndAfter = 3
 func (g *Guard) oldProgramMaySign(pool [32]byte, s duty.Slot) bool {
 	old, known := g.oldReaders[pool]
 	epoch := g.chain.EpochOf(s)
-	return !known || !old.ReadNothing && (epoch < old.StopIn+viewsEndAfter || s == g.chain.FirstSlot(epoch))
+	return !known || old.ReadOn || !old.ReadNothing && (epoch < old.StopIn+viewsEndAfter || s == g.chain.FirstSlot(epoch))
 }
 
 // has reports whether a tenure has a leaf, used or not. first is its first open slot.

@@ -18,13 +18,15 @@ var ErrSealed = errors.New("we may have promised to hand this key over to nobody
 type OldReaders struct {
 	// ReadNothing says that they refuse the pool's definition. The other fields are then zero.
 	ReadNothing bool
-	// StopIn is the epoch of the first record that they cannot read. That record is final.
+	// ReadOn says that they can read all that is final so far.
+	ReadOn bool
+	// StopIn is otherwise the epoch of the first record that they cannot read. That record is final.
 	StopIn duty.Epoch
-	// SeeEnd has the generations that an earlier switch ends. They can hand those over.
+	// SeeEnd has the generations that an earlier switch ends. They can hand those over, so no image seals them.
 	SeeEnd map[cluster.GenerationID]bool
 }
 
-// SetOldReaders takes what a pool's final log shows. That holds through every start.
+// SetOldReaders takes what a pool's final log shows, in the place of what it showed before. That holds through every start.
 func (g *Guard) SetOldReaders(pool [32]byte, old OldReaders) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -43,12 +45,17 @@ func (g *Guard) seals(v *cluster.Validator, p Plan) bool {
 	old, known := g.oldReaders[v.Pool]
 	_, limited := g.limits[limitedOf(v)]
 	return written && g.chain.EpochOf(before.Slot)+1 == g.chain.EpochOf(p.Slot) && g.hasOldSource(before) &&
-		known && !old.SeeEnd[v.GenerationID()] && !limited && !v.HasSigningLimit()
+		known && !old.ReadOn && !old.SeeEnd[v.GenerationID()] && !limited && !v.HasSigningLimit()
 }
 
 // MayBeSealed reports whether any image may have sealed an epoch for a generation. We need hold no share of that.
 // owned says that no other image has planned the epoch.
 func (g *Guard) MayBeSealed(v *cluster.Validator, epoch duty.Epoch, owned bool) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.oldReaders[v.Pool].SeeEnd[v.GenerationID()] {
+		return false
+	}
 	last := g.store.find(v.PublicKey).plan
 	lastEpoch, isSame := g.chain.EpochOf(last.Slot), last.written && last.generation == v.Generation
 	if last.written && lastEpoch == epoch {

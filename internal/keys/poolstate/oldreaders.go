@@ -14,17 +14,19 @@ func (s *State) HasShutOutOldReaders() bool {
 	return s.Definition.FoldVersion > 1 || s.firstUnreadable != nil
 }
 
-// OldReaders says how far v0.3.1 can read, for one operator's generations. Once it is known, it never changes.
-func (s *State) OldReaders(operator manifest.Key) (_ slashing.OldReaders, known bool) {
-	first := s.firstUnreadable
-	if s.Definition.FoldVersion > 1 || first == nil {
-		return slashing.OldReaders{ReadNothing: true}, s.HasShutOutOldReaders()
+// OldReaders says how far v0.3.1 can read, for one operator's generations. Once they are shut out, it never changes.
+func (s *State) OldReaders(operator manifest.Key) slashing.OldReaders {
+	if s.Definition.FoldVersion > 1 {
+		return slashing.OldReaders{ReadNothing: true}
 	}
-	old := slashing.OldReaders{StopIn: s.epochAt(first.Time), SeeEnd: map[cluster.GenerationID]bool{}}
+	old, end := slashing.OldReaders{ReadOn: true, SeeEnd: map[cluster.GenerationID]bool{}}, s.Records+1
+	if first := s.firstUnreadable; first != nil {
+		old.ReadOn, old.StopIn, end = false, s.epochAt(first.Time), first.Records
+	}
 	for v := range s.Concerning(operator) {
-		for next := 1; next < len(v.Generations) && v.Generations[next].Record < first.Records; next++ {
+		for next := 1; next < len(v.Generations) && v.Generations[next].Record < end; next++ {
 			old.SeeEnd[cluster.GenerationID{PublicKey: v.PublicKey, Generation: uint32(next - 1)}] = true
 		}
 	}
-	return old, true
+	return old
 }

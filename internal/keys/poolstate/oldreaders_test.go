@@ -11,12 +11,12 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
 
-func expectOldReaders(t *testing.T, s *State, want *slashing.OldReaders) {
+func expectOldReaders(t *testing.T, s *State, want slashing.OldReaders) {
 	t.Helper()
 	restored := testpool.Must(Restore(*s.Definition, 0, s.Snapshot()))
 	for _, state := range []*State{s, restored} {
-		if got, known := state.OldReaders(testpool.Record(1).Identity); known != (want != nil) || known && !reflect.DeepEqual(got, *want) {
-			t.Errorf("got %+v (known: %v), want %+v", got, known, want)
+		if got := state.OldReaders(testpool.Record(1).Identity); !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}
 }
@@ -28,19 +28,21 @@ func TestOldReadersSeeOnlyTheSwitchesBeforeTheRise(t *testing.T) {
 		expect(t, p.Switch(p.Deal(theID, theSecret)), nil)
 	}
 	move(otherFour)
-	expectOldReaders(t, p.State, nil)
+	want := slashing.OldReaders{ReadOn: true, SeeEnd: map[cluster.GenerationID]bool{{PublicKey: theKey.BLS}: true}}
+	expectOldReaders(t, p.State, want)
 	expect(t, p.OrderAndWait(Order{Version: new(uint32(2))}), nil)
-	expectOldReaders(t, p.State, nil) // they still take the log for whole
+	expectOldReaders(t, p.State, want) // they still take the log for whole
 
 	_ = p.Write(Entry{})
-	want := slashing.OldReaders{StopIn: p.State.EpochAt(p.Now), SeeEnd: map[cluster.GenerationID]bool{{PublicKey: theKey.BLS}: true}}
-	expectOldReaders(t, p.State, &want)
+	want.ReadOn, want.StopIn = false, p.State.EpochAt(p.Now)
+	expectOldReaders(t, p.State, want)
 	move(firstFour)
-	expectOldReaders(t, p.State, &want)
+	expectOldReaders(t, p.State, want)
 }
 
 func TestANewPoolBeginsWithVersion2OnlyIfAllOfItsOperatorsReadThat(t *testing.T) {
-	for upgraded, want := range map[int]*slashing.OldReaders{0: nil, 13: nil, 14: {ReadNothing: true}} {
+	readOn := slashing.OldReaders{ReadOn: true, SeeEnd: map[cluster.GenerationID]bool{}}
+	for upgraded, want := range map[int]slashing.OldReaders{0: readOn, 13: readOn, 14: {ReadNothing: true}} {
 		p := newPool(t, func(d *manifest.PoolDefinition) {
 			for i, record := range d.Operators[:upgraded] {
 				d.Operators[i] = testpool.Must(record.OfThisBuild().Sign(testpool.Identity(record.ID)))

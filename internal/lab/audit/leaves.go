@@ -130,7 +130,7 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 		return "which is for another kind of duty"
 	case u.AtMS+graceMS < bornMS:
 		return "before that leaf's period began"
-	case slices.ContainsFunc(r.faults[u.From], justBefore):
+	case slices.ContainsFunc(r.faults[u.From], justBefore) && !r.launcher.OtherPrograms: // v0.3.1 has no such rule
 		return "in the slot after its start, which an earlier process's note may cover"
 	}
 	for _, start := range r.faults[u.From].Where(startedSince) {

@@ -42,6 +42,7 @@ func Gather(dir string, folders []string, outside string) error {
 		return err
 	}
 	g := &gathering{dir: dir, setup: s, byzantine: s.Plan.Byzantine(), run: record.Run{NoPartials: s.NoPartials, OwnReasons: map[string]int{}}}
+	g.run.OtherPrograms = s.OtherPrograms
 	seats := workloadOf(s.Plan).seats
 	g.busiest = uint32(slices.Index(seats, slices.Max(seats)))
 	for _, folder := range folders {

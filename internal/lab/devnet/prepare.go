@@ -113,6 +113,7 @@ func prepare(ctx context.Context, job Job, chainAddress string, addresses []stri
 	}
 	s := setup{Plan: plan, Chain: chainAddress, NoPartials: job.NoPartials, DKG: job.DKG, Virtual: job.Virtual, BeganMS: began.UnixMilli()}
 	s.Hosts = job.hosts
+	s.OtherPrograms = job.OperatorsFrom != ""
 	_, _ = rand.Read(s.ID[:]) // never fails
 	order := dealer.Order{Network: s.network(), Addresses: addresses, Builder: s.Plan.BuilderShare > 0}
 	order.Builders = builders.Listed(&plan.Scenario)

@@ -30,6 +30,8 @@ type setup struct {
 	DKG        bool           `json:"dkg"` // the operators make the keys; else a dealer has
 	Virtual    bool           `json:"virtual,omitempty"`
 	BeganMS    int64          `json:"began_ms"` // when the preparation did
+
+	OtherPrograms bool `json:"other_programs,omitempty"` // see Job.OperatorsFrom
 }
 
 func (s *setup) network() duty.Network {

@@ -5,6 +5,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/startcheck"
 )
 
@@ -19,7 +20,8 @@ func (p *process) startFence() {
 	w := p.w
 	p.fence = &fence{guard: slashing.NewGuard(must(slashing.Open(p.disk, slashing.Owner{})), w.chain), start: w.epoch()}
 	p.fence.checker = startcheck.New(startcheck.Config{
-		Logs: p.logs, Vault: p.manager.ShareDB.Contents, Send: p.Send, Log: noLog,
+		OldReaders: func(manifest.Digest, slashing.OldReaders) {},
+		Logs:       p.logs, Vault: p.manager.ShareDB.Contents, Send: p.Send, Log: noLog,
 		IsLinked: func(id) bool { return true },
 		Viewed: func(view recovery.View) {
 			w.locked(func() {

@@ -2,7 +2,8 @@ package record
 
 // Run is what only the launcher knows. The audit copies it into the report.
 type Run struct {
-	NoPartials          bool    `json:"no_partials"` // the run was asked to leave them out
+	NoPartials          bool    `json:"no_partials"`              // the run was asked to leave them out
+	OtherPrograms       bool    `json:"other_programs,omitempty"` // the operators began on another build, which may be v0.3.1
 	LiesTold            uint64  `json:"lies_told"`
 	BaitsServed         uint64  `json:"baits_served"`
 	OperatorCPUS        float64 `json:"operator_cpu_s"` // of all operator processes, during the measured slots

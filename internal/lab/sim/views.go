@@ -16,9 +16,14 @@ import (
 const viewingTime = 50 * time.Millisecond
 
 func (p *process) noteStart(start recovery.Start) {
-	if p.plan.Seed%5 != 0 { // in the others, v0.3.1 can still read the pool's log
-		p.After(0, func() { p.driver.HearOldReaders(dealer.Pool, slashing.OldReaders{ReadNothing: true}) })
+	old := slashing.OldReaders{ReadNothing: true}
+	if p.plan.Seed%5 == 1 { // v0.3.1 can still read the pool's log
+		old = slashing.OldReaders{ReadOn: true, SeeEnd: map[cluster.GenerationID]bool{}}
+		for _, v := range p.keys.Cluster.Validators() {
+			old.SeeEnd[v.GenerationID()] = true
+		}
 	}
+	p.After(0, func() { p.driver.HearOldReaders(dealer.Pool, old) })
 	if p.checkStart(start); start.Number > 1 {
 		p.greet()
 	}

@@ -123,15 +123,20 @@ func TestTwoRestartsStopNoCommitteeWhoseSwitchIsOpen(t *testing.T) {
 // Two members are away until the first epoch has begun. Nobody is faulty afterwards.
 func TestTwoMembersThatAreAwayOverAnOpenWatermarkStopNoCommittee(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, oneSpare(mayMissDuties...), func(n *virtual.Network) {
-		n.RunTo(1)
-		first := n.Pool.DieAtSwitch(refreshAll)
-		killAll(n, 1, 2)
-		runInto(n, first, 1)
-		startAll(n, 1, 2)
-		n.ExpectAllLanded(n.StartOf(first+2), 48)
-		expectWatermark(n, n.Operator(1), 1, first+1)
-	})
+	// Where plans are sealed, other images of the two may have sealed the epoch of their return.
+	for early, wait := range map[bool]duty.Epoch{true: 1, false: 2} {
+		options := oneSpare(mayMissDuties...)
+		options.EarlyPool = early
+		virtual.Run(t, options, func(n *virtual.Network) {
+			n.RunTo(1)
+			first := n.Pool.DieAtSwitch(refreshAll)
+			killAll(n, 1, 2)
+			runInto(n, first, 1)
+			startAll(n, 1, 2)
+			n.ExpectAllLanded(n.StartOf(first+2), 48)
+			expectWatermark(n, n.Operator(1), 1, first+wait)
+		})
+	}
 }
 
 // Two members have restarted in the very epoch of the switch's block, before it.

@@ -43,7 +43,9 @@ func TestCrashedWorkersSignOnWhileTheirSwitchIsOverdue(t *testing.T) {
 
 func TestARebootedMemberKeepsThePassOfItsPeersPlans(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, apart("{at: 8, do: no_finality}"), func(n *virtual.Network) {
+	options := apart("{at: 8, do: no_finality}")
+	options.EarlyPool = true // or a seal would pass it
+	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(2)
 		n.Pool.DieAtSwitch(moveTo(n, 5, 6, 7, 8))
 		n.RunTo(33)

@@ -52,7 +52,8 @@ func TestRestartsOnASparseChainWithoutFinalityCostOnlyTheTimeAway(t *testing.T) 
 func TestRebootsWhileIzarsChainLacksItsBlocksFindTheirSeals(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{Allow: mayMissDuties, Scenario: `{validators: 4, slots: 22, slots_per_epoch: 2,
-  gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0, own_blocks: true, proposal_share: 1, block_kb: 4, spare_ceremonies: true}`}
+  gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0, own_blocks: true, proposal_share: 1, block_kb: 4, spare_ceremonies: true,
+  events: [{at: 4, do: no_finality}]}`}
 	virtual.Run(t, options, func(n *virtual.Network) {
 		for _, slot := range []float64{2.4, 10.8} {
 			n.RunTo(slot)
