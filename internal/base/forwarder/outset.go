@@ -41,7 +41,13 @@ func (o *outset) found() bool { return len(o.callers) >= leastCallers }
 func (n *Node) beginOutset() {
 	o := &n.reach.outset
 	o.callers = map[Key]bool{}
+	waitForCallers := func(d time.Duration) {
+		wait.Sleep(n.ctx, d)
+		o.hasWaited.Store(true)
+		wait.Signal(n.changed)
+	}
 	if n.Peers <= smallPool {
+		n.workers.Go(func() { waitForCallers(callersTimeouts * n.Timeout) })
 		return
 	}
 	o.hold = min(n.Timeout*time.Duration(n.Peers)/peersPerTimeout, maxHoldTimeouts*n.Timeout)
@@ -52,9 +58,7 @@ func (n *Node) beginOutset() {
 		close(o.dialled)
 		wait.Sleep(n.ctx, max(o.hold-took, took/2)) // if dials were slow, so are their handshakes, and the test
 		close(o.holdEnded)
-		wait.Sleep(n.ctx, callersTimeouts*n.Timeout-max(o.hold, took*3/2))
-		o.hasWaited.Store(true)
-		wait.Signal(n.changed)
+		waitForCallers(callersTimeouts*n.Timeout - max(o.hold, took*3/2))
 	})
 }
 
@@ -100,12 +104,13 @@ func (r *reach) heldBack() <-chan struct{} {
 	}
 }
 
-// keepsLines reports whether we keep lines for whoever may seek us there.
+// keepsLines reports whether we keep lines for whoever may seek us there. A large pool has many forwarders, so there we
+// do not on a mere guess, however few peers we have.
 func (n *Node) keepsLines() bool {
 	r := &n.reach
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return n.Hidden() && (r.moved || r.last.Asked > 0 || r.outset.holdEnded == nil || r.outset.hasWaited.Load())
+	return n.Hidden() && (r.moved || r.last.Asked > 0 || n.roster.size.Load() <= smallPool || r.outset.hasWaited.Load())
 }
 
 var (
@@ -135,19 +140,20 @@ func (n *Node) awaitCalm() bool {
 	if r.outset.dialled != nil && !wait.ForSignal(n.ctx, r.outset.dialled) {
 		return false
 	}
-	var pause time.Duration
-	if r.outset.dialled != nil {
-		pause = max(0, 2*callersTimeouts*n.Timeout-time.Since(began))
-	}
-	for before := 0; wait.Sleep(n.ctx, jitter(pause)); pause = n.silenceTime() {
+	pause := max(0, r.outset.hold/2-time.Since(began))
+	for before := 0; wait.Sleep(n.ctx, jitter(pause)); {
 		callers := r.firstCallers()
+		if callers < leastCallers && r.outset.dialled != nil && time.Since(began) < n.Timeout*3/4 {
+			pause = n.Timeout / 4 // and no longer, so that the test can end before we keep lines on a guess
+			continue
+		}
 		if callers > smallPool { // so many are hardly all in our house, and the pool has much else to do
 			return wait.Sleep(n.ctx, jitter(2*doubtPause))
 		}
 		if callers < leastCallers || callers == before {
 			return true
 		}
-		before = callers
+		before, pause = callers, n.silenceTime()
 	}
 	return false
 }

@@ -485,7 +485,7 @@ func (n *Node) readLine(forwarder Key, l *line) error {
 			}
 		case kindPresent:
 			if len(body) == len(Key{}) && l.notePresent(Key(body)) {
-				n.tunnels.PresenceChanged(Key(body))
+				n.tunnels.Arrived(forwarder, Key(body))
 			}
 		case kindNote:
 			n.hear(l, body)

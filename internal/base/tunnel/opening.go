@@ -56,7 +56,7 @@ func sharedSecret(own *ecdh.PrivateKey, greeting []byte) ([]byte, error) {
 	return own.ECDH(other)
 }
 
-// dial is one attempt to open a tunnel. The Endpoint's mutex guards conn.
+// dial is one attempt to open a tunnel. The Endpoint's mutex guards conn and arrivedAt.
 type dial struct {
 	endpoint *Endpoint
 	name     name
@@ -64,6 +64,8 @@ type dial struct {
 	secret   *ecdh.PrivateKey
 	changed  chan struct{}
 	conn     *Conn
+
+	arrivedAt []Key // the forwarders to ask again
 }
 
 func newDial(e *Endpoint, to Key) *dial {
@@ -84,6 +86,10 @@ func (d *dial) run(ctx context.Context, mayGiveUp func() bool) error {
 	for {
 		e.mu.Lock()
 		opened := d.conn != nil
+		for _, forwarder := range d.arrivedAt {
+			delete(asked, forwarder)
+		}
+		d.arrivedAt = nil
 		e.mu.Unlock()
 		if opened {
 			return nil
@@ -115,7 +121,6 @@ func (d *dial) ask(asked map[Key]bool) error {
 	failure := errAbsent
 	for _, forwarder := range forwarders {
 		if carrier.Lacks(forwarder, d.name.other) {
-			delete(asked, forwarder)
 			continue
 		}
 		failure = errNoAnswer
