@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -202,8 +203,9 @@ func LoadPoolDefinition(path string) (PoolDefinition, error) {
 
 // ReloadPoolDefinition is LoadPoolDefinition for a reader that may have verified the definition before, as wasVerified
 // tells by the pool's id. The id covers the founders' signatures, so those are then not checked again.
+// The caller must not change what the result's slices and maps hold.
 func ReloadPoolDefinition(path string, wasVerified func(pool Digest) bool) (PoolDefinition, error) {
-	definition, err := Load(path, poolDefinitionFormat)
+	definition, err := loadWith(path, poolDefinitionFormat.Kind, decodeOnce)
 	if err != nil {
 		return PoolDefinition{}, err
 	}
@@ -211,6 +213,26 @@ func ReloadPoolDefinition(path string, wasVerified func(pool Digest) bool) (Pool
 		return PoolDefinition{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return *definition, nil
+}
+
+// lastDecoded spares a start its second reading of a definition, which takes 40 ms for each thousand founders.
+var lastDecoded atomic.Pointer[decodedDefinition]
+
+type decodedDefinition struct {
+	textHash   Digest
+	definition *PoolDefinition
+}
+
+func decodeOnce(text []byte) (*PoolDefinition, error) {
+	hash := Digest(sha256.Sum256(text))
+	if last := lastDecoded.Load(); last != nil && last.textHash == hash {
+		return last.definition, nil
+	}
+	definition, err := poolDefinitionFormat.DecodeText(text)
+	if err == nil {
+		lastDecoded.Store(&decodedDefinition{hash, definition})
+	}
+	return definition, err
 }
 
 // ParsePoolDefinition verifies and returns the definition in a text form that came from a stranger.

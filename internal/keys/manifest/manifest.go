@@ -55,11 +55,15 @@ func Sign(private ed25519.PrivateKey, d Digest) Signature {
 
 // Load reads a file of one format, and leaves the checking of its signatures to the caller.
 func Load[T any](path string, format codec.Format[T]) (*T, error) {
+	return loadWith(path, format.Kind, format.DecodeText)
+}
+
+func loadWith[T any](path, kind string, decode func([]byte) (*T, error)) (*T, error) {
 	data, err := typed.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the %s: %w", format.Kind, err)
+		return nil, fmt.Errorf("cannot read the %s: %w", kind, err)
 	}
-	read, err := format.DecodeText(data)
+	read, err := decode(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
