@@ -49,7 +49,7 @@ Stalling peers can hold the pace at what time gives, but not under it, and they 
 **Views and clocks** need no deadline of their own. Both are judged for each committee, and a plan that waits for them is written when they come. That is over a slot before the duty, whose list is known an epoch ahead.
 A request for reports goes to every member of a validator with no plan, so it must not count as a waiting frame: it would make every dial due as an epoch begins.
 
-**Forwarders.** A starting operator takes itself for hidden until two peers have called. Those calls now come later, so for 4 s it opens lines only for a dial that gets no answer, and it tests its port after 4 to 8 s.
+**Forwarders.** A starting operator takes itself for hidden until two peers have called. Those calls now come later, so for 4 s it opens lines only for a dial that is due and gets no answer. With no callers it tests its port after 2 s.
 
 ## What else grew with the pool
 
@@ -74,6 +74,7 @@ So **a start still takes about 0.06 ms for each founder**, or 0.13 s among 2,000
 
 - That a window would do. With one handshake for each of 130 operators, a pipe of 1 Mbit/s is still asked for 2.5.
 - That only due redials should have the window. Among 200 dead peers, one that had been silent for a moment then waited for minutes.
+- That the test of the port could simply wait 4 to 8 s. An operator behind NAT with two callers in its own house then had no lines for up to 18 s.
 - That the first credit could be spent at once. It went to 130 links that nobody needed, just when the first slot's 210 had the pipe.
 
 ## tenfold.yaml, cut to five cores

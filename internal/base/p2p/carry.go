@@ -29,7 +29,8 @@ const (
 // All count bytes. A bucket holds carryBurst seconds.
 const (
 	carryBurst = 8
-	// We pass on takenRate for one peer, and long packets at allRate for all together.
+	// We pass on takenRate from one peer to one other, so that its answers to a liar leave it room for the rest.
+	// Long packets go at allRate for all together.
 	takenRate, takenPrice = 512 << 10, 2 << 10
 	allRate               = 2 << 20
 	// We send one peer sentRate, and read a little more from it. Long packets leave half of the bucket to short ones.
@@ -37,12 +38,25 @@ const (
 	shortPacket                    = 1 << 10
 )
 
-type allowances struct{ taken, sent, read bucket }
+type allowances struct {
+	taken      map[ID]*bucket // by the receiver
+	sent, read bucket
+}
 
 func carryBucket(rate float64) bucket { return bucket{perSecond: rate, burst: carryBurst * rate} }
 
 func newAllowances() allowances {
-	return allowances{taken: carryBucket(takenRate), sent: carryBucket(sentRate), read: carryBucket(readRate)}
+	return allowances{sent: carryBucket(sentRate), read: carryBucket(readRate)}
+}
+
+func (a *allowances) takenFor(to ID) *bucket {
+	if a.taken == nil {
+		a.taken = map[ID]*bucket{}
+	}
+	if a.taken[to] == nil {
+		a.taken[to] = new(carryBucket(takenRate))
+	}
+	return a.taken[to]
 }
 
 // detours is the tunnels that run over our links, and our work as a carrier. It is their tunnel.Carrier.
@@ -151,7 +165,7 @@ func (d *detours) take(l *link, frame []byte) {
 		return
 	}
 	if frame[0] == tagPassOn {
-		if d.mayPassOn(l.peer, len(packet)) {
+		if d.mayPassOn(l.peer, other.ID, len(packet)) {
 			other.carry(party.Process, carriedFrame(tagPassedOn, tunnel.Party{Key: l.peer.key(), Process: l.incarnation}, packet))
 		}
 		return
@@ -177,10 +191,10 @@ func (l *link) chargeCarried(frame []byte) error {
 	return l.spend(&p.detour.read, max(len(frame), leastPrice))
 }
 
-func (d *detours) mayPassOn(from *peer, size int) bool {
+func (d *detours) mayPassOn(from *peer, to ID, size int) bool {
 	now := time.Now()
 	from.mu.Lock()
-	allowed := !from.passive && from.detour.taken.allowN(now, max(size, takenPrice))
+	allowed := !from.passive && from.detour.takenFor(to).allowN(now, max(size, takenPrice))
 	from.mu.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -115,6 +115,25 @@ func TestADetourOutlivesItsCarriersOneByOne(t *testing.T) {
 	})
 }
 
+func TestFalseAlarmsDoNotPutOffTheSearchAfterARealCut(t *testing.T) {
+	t.Parallel()
+	inCommittee(t, 3, func(t *testing.T, c *committee) {
+		host := c.nodes[2].cfg.Sockets.(*memnet.Host)
+		for range 20 {
+			host.Freeze()
+			c.nodes[1].Send(2, []byte("an earlier vote"))
+			time.Sleep(realTimeout / 2)
+			host.Thaw()
+			time.Sleep(realTimeout)
+		}
+		c.part(1, 2, time.Hour)
+		c.nodes[1].Send(2, []byte("vote"))
+		if time.Sleep(realTimeout / 2); !c.nodes[2].has("vote") {
+			t.Error("the vote has not arrived")
+		}
+	})
+}
+
 func TestAPausedPeerCostsNoDetour(t *testing.T) {
 	t.Parallel()
 	inCommittee(t, 4, func(t *testing.T, c *committee) {

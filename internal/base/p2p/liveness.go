@@ -45,6 +45,7 @@ func (l *link) sendPing(state liveness, wait time.Duration) {
 func (l *link) heard(now time.Time) {
 	l.heardAt = now
 	wasSilent := l.liveness == silent
+	l.peer.detour.pause = min(l.peer.detour.pause, l.peer.network.timeout/2) // a false alarm must not put off the next search
 	l.stopAlarm()
 	if wasSilent {
 		l.peer.reviewLinks()

@@ -85,13 +85,12 @@ func (p *pace) accrue(now moment) {
 func (p *pace) admit(t *ticket, now moment) bool {
 	t.wasDue = t.dueAt <= now
 	switch {
+	case t.isRedial && len(p.redials) < p.window(now) && (t.wasDue || now >= max(p.busyUntil, p.crowdedUntil)):
 	case p.credit >= 1 && (t.wasDue || now >= p.spareFrom):
 		t.paid = true
-	case !t.wasDue && (!t.isRedial || now < max(p.busyUntil, p.crowdedUntil)):
-		return false
-	case !t.isRedial:
+	case t.wasDue && !t.isRedial:
 		t.paid = p.credit > -float64(p.peers)/8 // so the others wait, but not for ever
-	case len(p.redials) >= p.window(now):
+	default:
 		return false
 	}
 	if t.paid {

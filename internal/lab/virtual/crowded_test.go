@@ -1,0 +1,73 @@
+package virtual_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/sockets"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/node/operator"
+)
+
+// crowdedNetwork holds up each handshake of a link, so that none earns the dialler any credit.
+type crowdedNetwork struct {
+	sockets.Network
+	sockets.UDPNetwork
+}
+
+type crowdedConn struct {
+	net.Conn
+	await func()
+}
+
+func (c crowdedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := c.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return crowdedConn{conn, sync.OnceFunc(func() { time.Sleep(500 * time.Millisecond) })}, nil
+}
+
+func (c crowdedConn) Write(b []byte) (int, error) {
+	c.await()
+	return c.Conn.Write(b)
+}
+
+// All lose their keepers just before an epoch ends. Their plans for the next then wait for views and clocks, by links
+// that come up only as duties need them.
+func TestAPoolThatRestartsOnACrowdedNetworkLosesOnlyThatSlot(t *testing.T) {
+	t.Parallel()
+	var crowded atomic.Bool
+	options := virtual.Options{Scenario: `{operators: 22, validators: 160, slots: 40, slots_per_epoch: 32, events: [{at: 29.08, for: 0.4, who: all, do: kill}]}`}
+	options.Before = func(n *virtual.Network) {
+		for _, o := range n.Operators() {
+			o.Seams = func(seams *operator.Seams) {
+				open := seams.Links
+				seams.Links = func(cfg p2p.Config, handler p2p.Handler) (p2p.Links, error) {
+					if crowded.Load() {
+						cfg.Sockets = crowdedNetwork{cfg.Sockets, cfg.Sockets.(sockets.UDPNetwork)}
+					}
+					return open(cfg, handler)
+				}
+			}
+		}
+	}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(29)
+		crowded.Store(true)
+		n.RunTo(32.5)
+		lacking := 0
+		for _, o := range n.Operators() {
+			lacking += len(o.Status().Links.Unlinked)
+		}
+		if n.T.Logf("%d links' ends are lacking as the epoch begins", lacking); lacking == 0 {
+			n.T.Error("so the test shows nothing")
+		}
+		n.ExpectAllLanded(30, 40)
+	})
+}
