@@ -60,7 +60,7 @@ One operator with four seats started in a pool of 1,000, on one thread:
 | the founders' signatures | 85, from an earlier profile | none once it holds a share. The pool's id covers them, and the vault has that id. So no verdict had to be stored |
 | reading the definition's text | 42, twice | once |
 | hashing it, folding it and ranking the forwarders | 22 | the same |
-| lines to the first forwarders, with up to 16 peers | 27 handshakes among 1,000 | four, to test the port |
+| lines to the first forwarders, with up to 16 peers | 27 handshakes, by the code | the same. To wait for the test of the port was tried, and made one behind NAT reachable 4 s later |
 
 So **a start still takes about 0.06 ms for each founder**, or 0.13 s among 2,000. It must learn who they are. Only a stored, indexed directory that is read on demand would end that.
 

@@ -41,13 +41,7 @@ func (o *outset) found() bool { return len(o.callers) >= leastCallers }
 func (n *Node) beginOutset() {
 	o := &n.reach.outset
 	o.callers = map[Key]bool{}
-	waitForCallers := func(d time.Duration) {
-		wait.Sleep(n.ctx, d)
-		o.hasWaited.Store(true)
-		wait.Signal(n.changed)
-	}
 	if n.Peers <= smallPool {
-		n.workers.Go(func() { waitForCallers(callersTimeouts * n.Timeout) })
 		return
 	}
 	o.hold = min(n.Timeout*time.Duration(n.Peers)/peersPerTimeout, maxHoldTimeouts*n.Timeout)
@@ -58,7 +52,9 @@ func (n *Node) beginOutset() {
 		close(o.dialled)
 		wait.Sleep(n.ctx, max(o.hold-took, took/2)) // if dials were slow, so are their handshakes, and the test
 		close(o.holdEnded)
-		waitForCallers(callersTimeouts*n.Timeout - max(o.hold, took*3/2))
+		wait.Sleep(n.ctx, callersTimeouts*n.Timeout-max(o.hold, took*3/2))
+		o.hasWaited.Store(true)
+		wait.Signal(n.changed)
 	})
 }
 
@@ -104,13 +100,12 @@ func (r *reach) heldBack() <-chan struct{} {
 	}
 }
 
-// keepsLines reports whether we keep lines for whoever may seek us there. A large pool has many forwarders, so there we
-// do not on a mere guess, however few peers we have.
+// keepsLines reports whether we keep lines for whoever may seek us there.
 func (n *Node) keepsLines() bool {
 	r := &n.reach
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return n.Hidden() && (r.moved || r.last.Asked > 0 || n.roster.size.Load() <= smallPool || r.outset.hasWaited.Load())
+	return n.Hidden() && (r.moved || r.last.Asked > 0 || r.outset.holdEnded == nil || r.outset.hasWaited.Load())
 }
 
 var (

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
-	"github.com/splitkey/splitkey/internal/lab/memnet"
 	"github.com/splitkey/splitkey/internal/lab/tier"
 )
 
@@ -134,22 +133,6 @@ func TestAnOperatorOpensNoLinesWhileItsDialsWaitForAProcessor(t *testing.T) {
 			if lines := len(n.Status().Relays); lines != want {
 				t.Errorf("%d lines after %v, want %d", lines, time.Since(began), want)
 			}
-		}
-	})
-}
-
-func TestAnOperatorWithFewPeersInALargePoolOpensLinesOnlyToTestItsPort(t *testing.T) {
-	inWorld(t, 40, func(w *world) {
-		w.startForwarders(upTo(38)...)
-		n := w.start(39, false)
-		for range 1000 {
-			if lines := len(n.Status().Relays); lines > checkers {
-				t.Fatalf("it has %d lines", lines)
-			}
-			time.Sleep(memnet.Latency)
-		}
-		if status := n.Status(); !status.open() {
-			t.Errorf("it has not found its port open: %+v", status)
 		}
 	})
 }
