@@ -1,6 +1,7 @@
 # M200: Receipts for unread pieces cost a large block
 
 **Status.** Open in part, and listed under the [known issues](../../docs/limits.md#known-issues).
+Under Gloas, [no vote waits for a large envelope](../decisions/trailing-envelopes.md). So what is open is for blocks before Gloas, and for committees with too many members of earlier releases.
 
 A member heeds no go-ahead while it thinks that its own copies will get through (`needsNoTrust`). Its speed counted every member's receipts.
 So liars that answer pieces unread made thin uplinks seem fast. Blocks were lost although the first f + 1 leaders were honest.

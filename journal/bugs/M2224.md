@@ -1,6 +1,6 @@
 # M2224: two restarts after a late change of fee recipient lose its epoch's blocks
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). No fix was attempted, for want of time.
+**Status.** Fixed.
 
 **Found by.** A [tester](../evidence/proofs-and-forks-test.md), on real processes.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Nodes build for a slot's first preferences. A member accepts that recipient only while its memory has them.
 
-**Left to try.** Keep the recipient on disk, or have a peer show the whole signature of the first preferences.
+**Fix.** A member that began too late for a slot's first preferences takes a block for the former policy's recipient as valid. It votes first for it only if its own node's block pays that recipient too, and otherwise follows f + 1 others.
+So it needs no disk and no frame, and all members may restart.
 
-**Test.** Expected to fail: `TestTwoRestartsAfterALatePolicyCostNoBlock`.
+**Cost.** For an epoch after its start, a member whose node still builds for the former recipient votes for such blocks. It takes f + 1 such members or liars, and 2f + 1 that have just started or remember that promise.
+
+**Test.** `TestTwoRestartsAfterALatePolicyCostNoBlock`.

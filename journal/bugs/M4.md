@@ -1,6 +1,7 @@
 # M4: A leader that dies after its go-ahead loses a block of over 272 KiB
 
 **Status.** Fixed wherever a leader can copy its block to f members within its turn. The rest is open, and listed under the [known issues](../../docs/limits.md#known-issues).
+Under Gloas, [no vote waits for a large envelope](../decisions/trailing-envelopes.md). So what is open is for blocks before Gloas, and for committees with too many members of earlier releases.
 
 **Found by** the independent reviews and fault tests of `c99aaf23`.
 

@@ -1,6 +1,7 @@
 # M850: a lagging leader had blocks signed on an old parent
 
 **Status.** Fixed. Found by an outside tester. Case: block-on-stale-parent.
+With builders the fix did not hold, and [a stale parent is now barred](../decisions/grey-blocks.md).
 
 **How it showed.** One node of four imported each block 2.5 slots late. 5 of 24 blocks skipped two others, so a real chain would have orphaned them.
 

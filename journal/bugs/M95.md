@@ -24,4 +24,8 @@ Of 58 runs with dead members and hops of 140 or 200 ms, 8 lose the block, where 
 Of 144 runs, with 4 and 7 members, hops of 140 and 200 ms, and each number of bidders up to 2f in each turn, 8 lose the block, where 12 did. Beside dead members it is 1 of 72, where it was 3, and that one has hops of 200 ms.
 The one loss at 140 ms has a further cause. Two liars' false bids and one true one outbid each self-built block, so six leaders fail before the bidder's turn.
 
+**Mended: turns that go by a block's size.** Since [envelopes trail](../decisions/trailing-envelopes.md), every member shares out the turns alike. What is left is the false bids.
+Weighed: to drop the offer of a leader that proposes nothing. That would pass the marked test, but liars that lead later would do the same harm. To waive the offers in the last round that fits would let a liar that stalls until then take the fees.
+The cure is an offer that carries its signed bid, so that no bid can be false. It needs a new frame, and helps only once v0.3.1's offers stop counting. Not built.
+
 **Tests.** `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`). `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` passes since far links are warmed sooner. `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms` passes too. Marked as expected to fail: `TestMixedBlocksBesideTwoLiarsLandOnFarLinks`.

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/splitkey/splitkey/internal/core/blockbody"
 	"github.com/splitkey/splitkey/internal/core/proposal"
 	"github.com/splitkey/splitkey/internal/core/wire"
@@ -48,7 +50,9 @@ func (b *blockRules) prepareQuery() (ready bool) {
 	}
 	b.setQuery(reveal, duty.Root{})
 	b.query.Builders = groundwork.buildersToAsk(d)
-	b.query.Promised = groundwork.promised[turn{d.Slot, d.Validator}]
+	forgotten := groundwork.forgottenPromise(d)
+	b.proposal.GuessesPromise = forgotten != duty.Address{}
+	b.query.Promised = cmp.Or(forgotten, groundwork.promised[turn{d.Slot, d.Validator}])
 	if key := roster.validatorOf(d).Izar; key != nil {
 		b.query.VRFRoot = &key.VRFRoot
 	}

@@ -21,6 +21,7 @@ type groundwork struct {
 	reveals    map[turn]earlyReveal    // for the present slot's proposal
 	auths      map[builderTurn]duty.AskedBuilder
 	promised   map[turn]duty.Address // the fee recipient of each coming proposal's first preferences
+	since      duty.Slot             // our process began in this slot, and knows of no preferences up to it
 }
 
 // turn names one validator's attestation, or its proposal.
@@ -36,8 +37,10 @@ type builderTurn struct {
 }
 
 func newGroundwork(step *instance.Stepper, r *roster) *groundwork {
+	since, _ := step.Chain.SlotAt(step.Now.Wall)
 	return &groundwork{
-		cfg: r.cfg, step: step, roster: r,
+		since: since,
+		cfg:   r.cfg, step: step, roster: r,
 		proofs: map[turn]tbls.Signature{}, subscribed: map[duty.Duty]bool{}, reveals: map[turn]earlyReveal{},
 		auths: map[builderTurn]duty.AskedBuilder{}, promised: map[turn]duty.Address{},
 	}
@@ -122,6 +125,17 @@ func (g *groundwork) notePromise(m duty.Message) {
 		proposal := turn{p.ProposalSlot, p.Validator}
 		g.promised[proposal] = cmp.Or(g.promised[proposal], p.FeeRecipient)
 	}
+}
+
+// forgottenPromise returns whom a proposal's first preferences may pay, if we began too late to have signed those: the
+// recipient of the policy before. It is zero if we remember them.
+func (g *groundwork) forgottenPromise(d duty.Duty) duty.Address {
+	v, chain := g.roster.validatorOf(d), g.cfg.Chain
+	from := v.PolicyAt(chain.EpochOf(d.Slot)).From
+	if from == 0 || d.Slot > g.since+chain.PreparationLeads()[0] || !chain.RulesAt(d.Slot).Has(duty.KindProposerPreferences) {
+		return duty.Address{}
+	}
+	return v.PolicyAt(from - 1).Policy.FeeRecipient
 }
 
 // keepAuth also has the auth submitted, with what the pool lets that builder pay outside the chain.

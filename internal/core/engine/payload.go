@@ -2,9 +2,11 @@ package engine
 
 import (
 	"errors"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/agreement"
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -55,7 +57,10 @@ func (e *Engine) onPayloadRead(answer PayloadRead) {
 }
 
 // payloadVoteRules are those of a payload attestation.
-type payloadVoteRules struct{ agreedRules }
+type payloadVoteRules struct {
+	agreedRules
+	askAt time.Time // it never falls, since nothing wakes the task when our clock steps back
+}
 
 func (p *payloadVoteRules) settle() {
 	if !p.hasQuery() {
@@ -63,7 +68,8 @@ func (p *payloadVoteRules) settle() {
 		p.Mark(&p.Trace.Opened)
 	}
 	payloadDue, _ := p.Chain.Window(p.ID.Kind, p.ID.Slot)
-	f := p.fetch(0, p.Awaited(p.slot.fetcher.byNodesClocks(p.ID.Slot, payloadDue)))
+	p.askAt = instance.Later(p.askAt, p.slot.fetcher.byNodesClocks(p.ID.Slot, payloadDue))
+	f := p.fetch(0, p.Awaited(p.askAt))
 	if p.consensus == nil {
 		// Before our node has answered, the others could draw us out of the first round before we have a vote for it.
 		// With no value of its own, the slot may have no block.

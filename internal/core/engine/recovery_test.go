@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
+	"github.com/splitkey/splitkey/internal/node/driver"
 )
 
 // restart starts an operator again from what a power cut leaves of its disk.
@@ -329,5 +330,44 @@ func TestASigningLimitAskedForJustAfterAStallCoversTheStall(t *testing.T) {
 	}
 	if err := m.Guard.Allows(ask.Validator, want.Slot, duty.Header{Slot: want.Slot}); !errors.Is(err, slashing.ErrOutsideGeneration) {
 		t.Errorf("a block at the limit: %v", err)
+	}
+}
+
+// The member has not passed its start check, so it signs nothing in an epoch until it has adopted that epoch's plan.
+func TestAPlanForALaterSlotWakesTheBlockThatItAllows(t *testing.T) {
+	p := newProposal(t, 4, 1<<10)
+	late := p.leaders[3]
+	p.runTo(firstSlot, time.Second)
+	p.prepare = func(_ *process, folder *driver.Folder) { folder.CheckStart = func(recovery.Start) {} }
+	m := p.start(late, memdisk.New())
+	m.headless = true
+	d := duty.Duty{Kind: duty.KindProposal, Slot: proposalSlot + 1, Validator: 7}
+	for _, id := range p.leaders {
+		p.post(id, engine.Duties{Kind: d.Kind, Epoch: chain.EpochOf(d.Slot), Duties: []duty.Duty{d}})
+	}
+	p.buildOn(func(*member) duty.Slot { return proposalSlot })
+	builds := p.hold
+	var held []engine.Event
+	p.hold = func(from *member, action engine.Action) bool {
+		if a, sends := action.(engine.Send); sends {
+			frame, sent, _ := wire.Decode(a.Frame)
+			if c, confirms := frame.(*wire.Confirmations); confirms && a.To == late {
+				c.Plans = c.Plans[len(c.Plans)-1:] // the proposer's. One for the present slot would wake all tasks
+				held = append(held, engine.Received{From: from.Self, Frame: wire.Encode(sent, c)})
+				return true
+			}
+		}
+		return builds(from, action)
+	}
+	p.runTo(d.Slot, 500*time.Millisecond)
+	if len(held) == 0 || m.released[d.Slot] {
+		t.Fatalf("%d confirmations wait; it has signed: %v", len(held), m.released[d.Slot])
+	}
+	for _, confirmations := range held {
+		p.post(late, confirmations)
+	}
+	p.runTo(d.Slot, 500*time.Millisecond+step)
+	if !m.released[d.Slot] {
+		t.Error("it has signed nothing")
 	}
 }

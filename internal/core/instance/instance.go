@@ -29,6 +29,7 @@ type Instance struct {
 
 	Began     time.Time // when we joined consensus; until then, when the task was made
 	Heard     Places    // the other members that have sent something for this task, and so are alive
+	Dead      Places    // the members that the task has found silent since before its slot. Only a proposal can tell
 	stirred   time.Time // when the first of those was heard, or zero
 	LastHeard time.Time // when the last of those was first heard, or when the task was made
 

@@ -82,8 +82,8 @@ func (meters Meters) Delays() []wire.Delay {
 // and cannot lower it under that of the (f+1)th nearest honest member.
 func (in *Instance) QuorumTrip() time.Duration {
 	trips := make([]time.Duration, 1, 16) // the first is our own
-	for _, m := range in.Meters {
-		if m != nil && m.measured {
+	for place, m := range in.Meters {
+		if m != nil && m.measured && !in.Dead.Has(place) {
 			trips = append(trips, m.roundTrip())
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// Guarantor answers the lenders' questions. It keeps one question of each peer, and answers that once. A start must drop it.
+// Guarantor answers the lenders' questions. It keeps one question of each peer about a slot, and answers that once. A start must drop it.
 type Guarantor struct {
 	step      *instance.Stepper
 	questions []question
@@ -30,7 +30,7 @@ func NewGuarantor(step *instance.Stepper) *Guarantor { return &Guarantor{step: s
 // Hear takes a question about the present slot, or the next. It reports whether that needs the nodes asked the time now.
 func (w *Guarantor) Hear(from cluster.OperatorID, q *wire.SlotQuestion, present duty.Slot) (readClocks bool) {
 	w.questions = slices.DeleteFunc(w.questions, func(old question) bool { return old.Slot < present })
-	repeats := slices.ContainsFunc(w.questions, func(old question) bool { return old.from == from })
+	repeats := slices.ContainsFunc(w.questions, func(old question) bool { return old.from == from && old.Slot == q.Slot })
 	if repeats || q.Slot != present && q.Slot != present+1 || w.step.Reached(w.step.Chain.Start(q.Slot).Add(lastQuestion)) {
 		return false
 	}

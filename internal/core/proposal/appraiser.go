@@ -194,8 +194,18 @@ func (p *appraiser) countOffers(counts func(duty.Offer) bool) (count int) {
 }
 
 // offersDue returns by when every healthy member's offer should have come.
+// Beside f dead members no liar gains by haste, so a slow member's offer is not worth the time of the round.
 func (m *Machine) offersDue() time.Time {
-	return m.othersBuilt().Add(proposalAllowance(m.Pace, &m.Voters, 1, m.QuorumTrip(), 1))
+	due := m.othersBuilt().Add(proposalAllowance(m.Pace, &m.Voters, 1, m.QuorumTrip(), 1))
+	if m.Dead.Size() >= m.Voters.F() {
+		return instance.Earlier(due, lastForOffers(m.Instance))
+	}
+	return due
+}
+
+// lastForOffers returns until when a wait for offers leaves a round its time, over links that are slow one way.
+func lastForOffers(in *instance.Instance) time.Time {
+	return in.Pace.Due.Add(-6*proposalHop(in.Pace, in.QuorumTrip()) - proposalMargin(in.Pace))
 }
 
 // lateFrom returns the moment from which too little time is left to insist on a good block.
@@ -214,7 +224,7 @@ func (m *Machine) appraise() {
 		p.lastOffer = m.Now.Wall
 	}
 	m.followTurns()
-	p.known.awaited = m.awaitsOffers()
+	p.known.awaited = m.awaitsOffers() && !m.Awaited(lastForOffers(m.Instance))
 	p.known.waitOver = p.known.waitOver || m.Awaited(m.offersDue())
 	p.known.late = p.known.late || m.Awaited(m.lateFrom())
 	p.known.retried = m.Round() > 1

@@ -33,7 +33,7 @@ func (m *Machine) leaveReason() leaveReason {
 		return votesDivided
 	case m.passesOver(phase.Round):
 		return leaderDistrust
-	case !phase.Proposed && m.parents.hasBetter(m.proposedOutline()):
+	case !phase.Proposed && m.parents.hasBetter(m.proposedOutline()), m.Lends && m.parents.isStale(m.proposedOutline()):
 		return leaderLagging
 	case !progress.Proposed && !progress.Backed && (progress.Resigned || m.Lends && m.leads()):
 		return leaderHasNone

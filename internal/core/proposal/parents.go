@@ -38,6 +38,8 @@ type parents struct {
 	log   *heads.Log
 	slot  duty.Slot
 	basis parentBasis
+	// votedInVain says that a block has failed although we voted for it. Others may know its parent to be stale.
+	votedInVain bool
 }
 
 // parentBasis is all that a verdict on a parent goes by.
@@ -56,7 +58,7 @@ func (p *parents) review(own duty.Value, round qbft.Round, voters *qbft.Committe
 	switch {
 	case late || int(round) > len(voters.Keys):
 		basis.passes = rival
-	case int(round) > voters.F()+1:
+	case p.votedInVain || int(round) > voters.F()+1:
 		basis.passes = unknown
 	}
 	changed, p.basis = basis != p.basis, basis
@@ -83,6 +85,9 @@ func (p *parents) doubts(value duty.Value) bool { return p.lineageOf(value) > p.
 func (p *parents) hasBetter(value duty.Value) bool {
 	return p.basis.built && p.lineageOf(value) > max(unknown, p.basis.passes)
 }
+
+// isStale reports whether we never vote for a block, for its parent's sake.
+func (p *parents) isStale(value duty.Value) bool { return p.lineageOf(value) == stale }
 
 // mayLack reports whether a block's parent may be one that our node has yet to import.
 // We can then check little of that block, and f+1 members that can may be about to vote for it.

@@ -8,6 +8,7 @@ package proposal
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/agreement"
@@ -25,6 +26,8 @@ type Machine struct {
 	agreement.Agreement
 	// Lends says that our node is silent, so that we only follow the others. Set it before See.
 	Lends bool
+	// GuessesPromise says that the query's Promised is only what we may have signed before our start. Set it before Begin.
+	GuessesPromise bool
 
 	body      *blockbody.Transfer
 	heads     *heads.Log
@@ -133,16 +136,26 @@ func (m *Machine) Verdict(encoded []byte) qbft.Verdict {
 		return m.Withhold(qbft.Invalid, err)
 	}
 	switch why, _ := m.objection(value); {
-	case m.parents.lineageOf(value) == stale:
+	case m.parents.isStale(value):
 		return m.Withhold(qbft.Barred, errStaleParent)
 	case why != nil:
 		return m.Withhold(qbft.Hearsay, why)
 	case m.parents.doubts(value):
 		return m.Withhold(qbft.Hearsay, errOtherParent)
+	case m.GuessesPromise && paysPromise(value, m.View) && !paysPromise(m.View.Own, m.View):
+		return m.Withhold(qbft.Hearsay, errFormerRecipient)
 	case m.Lends, outlined && m.awaitsBody(outline), !m.View.FirstHand(value):
 		return qbft.Hearsay
 	}
 	return qbft.FirstHand
+}
+
+var errFormerRecipient = errors.New("the block pays the former fee recipient, and our node's own does not")
+
+// paysPromise reports whether a valid block pays the recipient of its slot's first preferences, and not the policy's.
+func paysPromise(block duty.Value, view duty.View) bool {
+	view.Promised = duty.Address{}
+	return block != nil && duty.ForConsensus(block).Fits(view) != nil
 }
 
 // Choose implements qbft.Judge. A leader that is free to choose proposes its own block.

@@ -36,10 +36,9 @@ type proposalTimer struct {
 	slowBodies int  // how many earlier rounds were so, and not blameless
 
 	// These are the same in all rounds.
-	asked        time.Time       // we joined, and asked our node for a value
-	built        time.Time       // our node answered
-	dead         instance.Places // the members that have been silent since before the slot, if knowsTheDead
-	knowsTheDead bool
+	asked        time.Time          // we joined, and asked our node for a value
+	built        time.Time          // our node answered
+	knowsTheDead bool               // see countTheDead
 	idle         instance.Places    // the members whose turn has passed with no proposal
 	reveal       *instance.Instance // the RANDAO reveal of this slot, or nil
 	heardEarly   instance.Places    // the other members that sent their partial of the early RANDAO reveal
@@ -61,6 +60,7 @@ func (m *Machine) KeepTime() {
 		m.Relay(m.Consensus.Timeout())
 		m.timer.began = m.Now.Wall
 	}
+	m.followConsensus()
 	if m.reviewParents() {
 		m.Rejudge()
 	}
@@ -103,6 +103,7 @@ func (m *Machine) followConsensus() {
 	if timer.round != phase.Round && timer.round > 0 && timer.proposed.IsZero() {
 		timer.idle = timer.idle.With(int(m.Voters.Leader(timer.round)))
 	}
+	m.parents.votedInVain = m.parents.votedInVain || timer.round != phase.Round && !timer.voted.IsZero()
 	if timer.round != phase.Round || timer.underway != phase.Underway {
 		timer.round = phase.Round
 		timer.underway = phase.Underway
@@ -132,10 +133,10 @@ func (timer *proposalTimer) countTheDead(in *instance.Instance, heard instance.P
 	quorum := in.Committee.Threshold()
 	timer.knowsTheDead = timer.heardEarly.Size()+1 >= quorum ||
 		heard.Size() >= quorum && in.Awaited(in.Pace.Opens.Add(in.Pace.Due.Sub(in.Pace.Opens)/4))
-	timer.dead = 0
+	in.Dead = 0
 	if timer.knowsTheDead {
 		everyone := instance.Places(1)<<len(in.Committee.Members) - 1
-		timer.dead = everyone &^ (heard | timer.heardEarly)
+		in.Dead = everyone &^ (heard | timer.heardEarly)
 	}
 }
 
@@ -149,7 +150,7 @@ func (m *Machine) expiry() time.Time {
 		return m.Pace.Due
 	case m.leaveReason() != stay:
 		return m.Now.Wall
-	case phase.Proposed && timer.dead.Size() >= m.Voters.F():
+	case phase.Proposed && m.Dead.Size() >= m.Voters.F():
 		return m.Pace.Due // any round needs all who are alive, and we leave with the first of them
 	case progress.Proposed && !phase.Proposed && !progress.Backed:
 		return instance.Earlier(m.unvotedExpiry(), m.turnEnd())
@@ -173,7 +174,7 @@ func (m *Machine) proposedOutline() duty.Outline {
 // Then no quorum is left, though too few have asked for the next round to take us along.
 // Liars alone cannot bring that about: a dead member is one of the f.
 func (m *Machine) tooFewRemain() bool {
-	gone := m.timer.dead
+	gone := m.Dead
 	for place := range m.Committee.Members {
 		if m.Consensus.HasLeft(qbft.Member(place)) {
 			gone = gone.With(place)
@@ -238,7 +239,7 @@ func (m *Machine) leaderExpiry() time.Time {
 		return timer.began
 	}
 	// A live leader signs the RANDAO reveal as the slot begins. So a dead one is passed over while the nodes build.
-	return timer.began.Add(m.allowance(2))
+	return timer.began.Add(m.allowanceOver(m.TripTo(leader), 2))
 }
 
 // hasDroppedOut reports whether a leader has not even asked for the round before, though it had a round trip's time for that.

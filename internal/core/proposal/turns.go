@@ -86,7 +86,7 @@ func (m *Machine) leadersBody() blockbody.Arrival {
 // A dead member is one of the f, and needs no turn.
 func (m *Machine) faultyLeft() int {
 	timer := &m.timer
-	return min(m.Voters.F()+1-(int(timer.round)-timer.spared), m.Voters.F()-timer.dead.Size())
+	return min(m.Voters.F()+1-(int(timer.round)-timer.spared), m.Voters.F()-m.Dead.Size())
 }
 
 // leaderIsBlameless reports whether the present round can fail by what the members' nodes have built.

@@ -275,6 +275,12 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	for name, seed := range map[string]uint64{
+		// Two nodes lag, and one is frozen. The laggards once waited for votes that only one member could cast first.
+		"laggards whose block has failed vote for a parent that they lack": 14_000_000_443,
+
+		// A member's clock steps back while it waits for the payload's deadline by its node's clock.
+		"a clock's step leaves no payload vote asleep": 9_000_002_009,
+
 		// The epoch's first block comes just after two members have stopped waiting for it. A liar then leads.
 		"a block that comes after the wait still counts": firstTargetSeed + 5785,
 

@@ -14,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/audit"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -69,7 +68,6 @@ preparation: true, builder_share: ` + builders + "}",
 // The restarts fall after a slot's votes, and one after the other, so they cost nothing by themselves.
 func TestTwoRestartsAfterALatePolicyCostNoBlock(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M2224", `blocks were lost after two restarts`)
 	options := virtual.Options{
 		Scenario: "{slots: 64, slots_per_epoch: 8, validators: 8, proposal_share: 1, block_kb: 4, gloas_epoch: 0, preparation: true}",
 		Allow:    append([]audit.Rule{audit.WrongBlock, audit.LostFees}, mayMissDuties...),

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/lab/audit"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -101,4 +102,24 @@ func TestSelfBuiltBlocksAndTheirVotesLandThroughNodesThatAreSlow(t *testing.T) {
 	landEveryBlock(t, 4, 10, `build_ms: 1000, builder_share: 0, listed_builders: 0, blobs: 6, dialects: [lighthouse, prysm, teku, nimbus],
 events: [{at: 0.9, who: {ids: [1, 2, 3, 4]}, do: slow_node, delay_ms: 800}]`,
 		func(n *virtual.Network) { n.ExpectAllLanded(2, 10) })
+}
+
+func TestEveryBlockLandsOverSlowUplinksThatAQuorumNeeds(t *testing.T) {
+	t.Parallel()
+	for name, events := range map[string]string{
+		"two are slow": `{at: 0.3, who: {ids: [1, 2]}, do: slow, delay_ms: 650}`,
+		"one is, and a near one dies once it was measured": `{at: 0.3, who: {ids: [1]}, do: slow, delay_ms: 650}, {at: 1.5, who: {ids: [4]}, do: kill}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			landEveryBlock(t, 4, 7, `build_ms: 1000, events: [`+events+`]`, nil)
+		})
+	}
+}
+
+func TestEveryVoteLandsBesideTwoLaggingNodes(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M2300", `4 of the 6 duties of slots 8 to 10 landed, want all`)
+	landEveryBlock(t, 4, 11, `build_ms: 400, events: [{at: 7.9, who: {ids: [1, 2]}, do: late_block, lag_ms: 30000}]`,
+		func(n *virtual.Network) { n.ExpectAllLanded(8, 11) })
 }
