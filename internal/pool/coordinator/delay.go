@@ -105,13 +105,19 @@ func (c *command) confirmRipe(choices ...ripeChoice) error {
 		if c.log.HeadTime().Before(c.State().RipeAt(w)) || !slices.ContainsFunc(choices, func(chosen ripeChoice) bool { return chosen(w) }) {
 			continue
 		}
+		if w.Mandate.Version != nil { // operators may have come, or gone back, during the delay
+			if err := c.checkAllUpgraded(); err != nil {
+				c.unconfirmed = fmt.Errorf("the log's new version still waits: %w", err)
+				continue
+			}
+		}
 		// One mandate can end another, as a new guardian does.
 		if next, void := trial.Try(&entry, time.Now()); void == nil {
 			trial, entries, ripe = next, append(entries, entry), append(ripe, describeWaiting(c.State(), w))
 		}
 	}
 	if len(entries) == 0 {
-		return nil
+		return c.shutOutOldReaders()
 	}
 	records, err := c.sender.Send(c.ctx, c.folder.HotKey(), entries...)
 	if err == nil {
@@ -122,10 +128,13 @@ func (c *command) confirmRipe(choices ...ripeChoice) error {
 			c.confirmed = append(c.confirmed, ripe[i])
 		}
 	}
-	if void := sender.Failure(records); err == nil && !errors.Is(void, poolstate.ErrNotWaiting) { // or a rival has confirmed it
+	if err != nil {
+		return err
+	}
+	if void := sender.Failure(records); void != nil && !errors.Is(void, poolstate.ErrNotWaiting) { // or a rival has confirmed it
 		return void
 	}
-	return err
+	return c.shutOutOldReaders()
 }
 
 // confirmSoon waits for the chosen mandates whose delay is about to end, confirms them, and waits for finality.

@@ -21,13 +21,13 @@ func (p *Pool) Upgrade(ctx context.Context) error {
 			return err
 		}
 	}
-	err := p.orderDelayed(ctx, func() (mandate.Order, error) { return mandate.Order{Version: new(uint32(poolstate.Version))}, nil })
-	if err != nil || p.State().Version < poolstate.Version || p.State().HasShutOutOldReaders() {
-		return err
-	}
-	// v0.3.1 takes the log for whole until it meets a record that it cannot read.
-	if c, err = p.begin(ctx); err != nil {
-		return err
+	return p.orderDelayed(ctx, func() (mandate.Order, error) { return mandate.Order{Version: new(uint32(poolstate.Version))}, nil })
+}
+
+// shutOutOldReaders ends an upgrade. v0.3.1 takes the log for whole until it meets a record that it cannot read.
+func (c *command) shutOutOldReaders() error {
+	if c.State().Version < poolstate.Version || c.State().HasShutOutOldReaders() {
+		return nil
 	}
 	if err := c.sendMemos("the first record of the new version", logcopy.Memo{}); err != nil {
 		return err
@@ -44,7 +44,7 @@ func (c *command) checkAllUpgraded() error {
 		}
 	}
 	if len(names) > 0 {
-		return fmt.Errorf("%s run an earlier release or do not answer, so nothing was changed. An earlier release could read the log "+
+		return fmt.Errorf("%s run an earlier release or do not answer, so the log keeps its version. An earlier release could read it "+
 			"no further: have them upgrade, or retire them with `splitkey pool replace`", strings.Join(names, ", "))
 	}
 	return nil
