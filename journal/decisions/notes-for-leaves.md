@@ -44,6 +44,20 @@ It cannot serve a pool whose definition has [version 2 of the log](sealed-plan.m
 - A key whose block falls into the stall loses its lane, since the original may have signed at any leaf. That matters only if the key proposes again in the period. To keep it, the members would have to agree on fewer leaves for each slot.
 - A restart has no memory, so a wave of reboots is as before.
 
+### The redrawn proposer
+
+Three of the simulation's first seeds then missed an eligible block that had landed before: a reshuffle named its proposer some 8 s ahead. No rule can land both that block and those after a stall, for a lane with one leaf.
+Run 1 is the stall, from slot c into c + 1, beside a dead member. In run 2 the process is saved in c, a reorg makes its key the proposer of c + 1, and it signs with the fourth member and a liar. Then the snapshot and the first branch return, and the fourth member is cut off. The resumed process has the same memory and hears the same in both. If it keeps the leaf in run 1, it uses it twice in run 2.
+
+| Option | Verdict |
+|---|---|
+| A share of each lane's leaves lies outside every note, for such duties | It moves the loss to lanes with few unused leaves, and a stall then costs that share. The lab's lanes are just wide enough, so there it would lose both kinds of block |
+| Promise only beside an absent member | A healthy committee would lose nothing. But a liar that only withholds its word is not absent, and nor is anybody when two members stall at once |
+| No note | A stall beside a dead member costs 128 slots of blocks on average |
+| **Keep the rule, and excuse that block** | Taken. It costs a block or two for each redraw. Since Fulu, proposers are fixed an epoch ahead, so that takes a reorg of over an epoch, which costs far more in votes |
+
+The audit excuses a block under Izar only if a reshuffle came in its slot or the two before, as it does for preferences. The block still counts as possible.
+
 ## Checks
 
 `model/notes` follows one leaf through snapshots, new processes, v0.3.1 and a gap in the tenure. It holds, and each of its 14 controls gives a leaf two uses.
