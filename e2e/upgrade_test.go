@@ -36,9 +36,9 @@ var (
 			"if !l.Links.Knows(p2p.ID(to), 64) { frame = wire.InEarlierLayout(frame) }; $0"},
 	}
 	changeTheStore = []edit{
-		{"core/slashing/log.go", `StoreVersion = 4`, "StoreVersion = 5"},
+		{"core/slashing/log.go", `StoreVersion = 5`, "StoreVersion = 6"},
 		{"core/slashing/log.go", `\tentrySize += 137`, "entrySize = 141"},
-		{"core/slashing/log.go", `oldestVersion += 2`, "oldestVersion = 4"},
+		{"core/slashing/log.go", `oldestVersion += 2`, "oldestVersion = 5"},
 		{"core/slashing/log.go", `oldestEntrySize = 103`, "oldestEntrySize = 137"},
 		{"core/slashing/log.go", `b = order.AppendUint32\(b, uint32\(settled\)\)`, "b = order.AppendUint32(b, 0)\n$0"},
 	}
@@ -63,7 +63,7 @@ func TestARollingUpgradeMissesNoEligibleDuty(t *testing.T) {
 			t.Error("want every eligible one")
 		}
 	}
-	for id, want := range map[uint32]uint32{1: 5, 2: 5, 3: 5, 4: slashing.StoreVersion} {
+	for id, want := range map[uint32]uint32{1: 6, 2: 6, 3: 6, 4: slashing.StoreVersion} {
 		store, err := os.ReadFile(filepath.Join(record.OperatorDir(r.dir, id), "data", "slashing.log"))
 		r.must(err)
 		if version := binary.BigEndian.Uint32(store[8:]); version != want {

@@ -73,3 +73,25 @@ By the first cause that applies, at the end of "sign":
 1. **The tail is waiting for late nodes.** They are nearly half of the last tenth, and hold up some of their fellows too. Handing such a node the block addresses that, and less CPU does not.
 2. **The machine is busy.** An operator waits for a core seven to nine times as long as it runs. That is the likely rest of the gap to the limit, and only less work for each duty helps. A real operator has its own cores.
 3. **The bad runs differ in "sign".** Its p99 is 232 to 250 ms in the three runs under 700 ms, and 449 to 602 in the three over 900, while "agree" hardly moves. Those three also waited longest for their host. We suspect the one disk under 600 stores, and have not timed the fsync by itself. Do that before a gain in p99 is claimed from three runs.
+
+## Later runs
+
+Each is three pairs on such a machine, taken in turn. No run missed an eligible duty.
+
+| storm.yaml, after the engine's move; seeds 9711 to 9713 | 3fefb753 | 89daeb54 |
+|---|---|---|
+| Stressed p50, ms | 396, 385, 387 | 401, 384, 367 |
+| Stressed p99, ms | 703, 727, 682 | 637, 650, 620 |
+| CPU a duty, ms | 24.0, 23.0, 23.4 | 23.7, 22.2, 22.3 |
+| Possible duties missed | 69, 0, 34 | 57, 0, 50 |
+
+ce4dede2 has the first form of ballots, detours, and [handed blocks](../decisions/late-nodes.md). These runs have only storm's first 8 slots, so an epoch's first slot counts four times as much.
+
+| Seeds 9721 to 9723 | 3fefb753 | ce4dede2 | ce4dede2, with late gossip |
+|---|---|---|---|
+| Stressed p50, ms | 378, 358, 423 | 416, 471, 424 | 439, 436, 478 |
+| Stressed p99, ms | 676, 603, 698 | 725, 789, 710 | 789, 827, 745 |
+| CPU a duty, ms | 22.7, 22.0, 23.2 | 21.3, 24.7, 23.2 | 24.4, 24.9, 24.4 |
+| The simulated chain's CPU, s | 16.8, 16.1, 16.5 | 23.9, 21.7, 24.3 | 22.8, 22.9, 25.2 |
+
+**That was slower.** At this size two operators seldom share more than one committee in a slot, so one frame for each peer saves few frames. And the chain made up, parsed and hashed each handed block, and woke all 600 streams of events for it, on the cores that the operators were waiting for.
