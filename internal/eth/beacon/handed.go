@@ -27,7 +27,7 @@ func (c *Client) BlockToHandOn(ctx context.Context, slot duty.Slot, root duty.Ro
 	if err != nil {
 		return nil, err
 	}
-	n, r := c.preferred(), request{path: "/eth/v2/beacon/blocks/" + root.String(), accept: contentSSZ, limit: most}
+	n, r := c.preferred(), request{path: "/eth/v2/beacon/blocks/" + root.String(), accept: contentSSZ, limit: most, forFellow: true}
 	signed, header, err := n.call(ctx, r)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func (c *Client) HandBlock(ctx context.Context, slot duty.Slot, parent duty.Root
 	}
 	r := request{
 		path: "/eth/v2/beacon/blocks?broadcast_validation=gossip", body: signed,
-		contentType: contentSSZ, fork: chain.ForkAt(chain.EpochOf(slot)).Name,
+		contentType: contentSSZ, fork: chain.ForkAt(chain.EpochOf(slot)).Name, forFellow: true,
 	}
 	if !chain.RulesAt(slot).SeparatePayload {
 		r.path = "/eth/v2/beacon/blocks?broadcast_validation=consensus" // a Prysm from before Gloas checks nothing for less

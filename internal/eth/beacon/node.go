@@ -87,6 +87,7 @@ type request struct {
 	headers     map[string]string // any others
 	limit       int64             // of the answer's size
 	timeout     time.Duration     // the longest silence before or within the answer
+	forFellow   bool              // a fellow, who may lie, has caused it. So its failure says nothing against the node
 }
 
 // failed says which call an error belongs to.
@@ -154,7 +155,7 @@ func (n *node) open(ctx context.Context, r request) (*timedResponse, error) {
 	}
 	if _, isUnanswered := errors.AsType[*url.Error](err); isUnanswered {
 		relayIsSlow := passesToBuilders(r) && ctx.Err() != nil // the node answers only once its relays have
-		if !errors.Is(context.Cause(ctx), context.Canceled) && !relayIsSlow {
+		if !errors.Is(context.Cause(ctx), context.Canceled) && !relayIsSlow && !r.forFellow {
 			n.distrust(n.failed(r, err))
 		}
 	}

@@ -1,0 +1,70 @@
+package beacon
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/attestantio/go-eth2-client/spec/altair"
+	"github.com/attestantio/go-eth2-client/spec/bellatrix"
+	"github.com/attestantio/go-eth2-client/spec/deneb"
+	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+	"github.com/holiman/uint256"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/allocation"
+)
+
+// bareBlock is a signed block from before Gloas, with nothing in it.
+func bareBlock(slot duty.Slot, parent duty.Root) []byte {
+	body := &electra.BeaconBlockBody{
+		ETH1Data:          &phase0.ETH1Data{BlockHash: make([]byte, 32)},
+		SyncAggregate:     &altair.SyncAggregate{SyncCommitteeBits: make([]byte, 64)},
+		ExecutionPayload:  &deneb.ExecutionPayload{BaseFeePerGas: new(uint256.Int), Transactions: []bellatrix.Transaction{{1}}},
+		ExecutionRequests: new(electra.ExecutionRequests),
+	}
+	block := &electra.BeaconBlock{Slot: phase0.Slot(slot), ParentRoot: phase0.Root(parent), Body: body}
+	return ok((&electra.SignedBeaconBlock{Message: block}).MarshalSSZ())
+}
+
+// A fellow chooses what our node is handed, and when it is asked for a block. No duty waits for either.
+func TestAFellowsErrandThatHangsCostsANodeNoTrust(t *testing.T) {
+	for name, errand := range map[string]func(context.Context, *Client) error{
+		"handing": func(ctx context.Context, c *Client) error {
+			return c.HandBlock(ctx, 3, blockRoot(2), bareBlock(3, blockRoot(2)))
+		},
+		"serving": func(ctx context.Context, c *Client) error {
+			_, err := c.BlockToHandOn(ctx, 2, blockRoot(2), 1<<20)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			follow(t, func(r *rig) {
+				r.at(2.5, func() { r.hung = func(path string) bool { return strings.HasPrefix(path, "/eth/v2/beacon/blocks") } })
+				n := r.client.nodes()[0]
+				before := n.snapshot()
+				ctx, cancel := context.WithTimeout(r.t.Context(), testSlot/4)
+				defer cancel()
+				if err := errand(ctx, r.client); ctx.Err() == nil {
+					r.t.Fatalf("the request has not hung: %v", err)
+				}
+				if after := n.snapshot(); after.problem != nil || !after.admitted || after.losses != before.losses {
+					r.t.Errorf("the node is distrusted: %v", after.problem)
+				}
+			})
+		})
+	}
+}
+
+func FuzzHandedBlock(f *testing.F) {
+	f.Add(bareBlock(3, blockRoot(2)))
+	f.Fuzz(func(t *testing.T, signed []byte) {
+		allocation.Check(t, signed, func() {
+			isChildOf(signed, 3, blockRoot(2))
+			if contents, err := withoutBlobs(signed); err == nil {
+				_, _ = contents.MarshalSSZ()
+			}
+		})
+	})
+}
