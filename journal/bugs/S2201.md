@@ -29,6 +29,8 @@ A stamp of v0.3.1 has a claim of zero, and still proves a start. v0.3.1 takes ou
 | Drop the staged plans, and go on | Not built. The store's memory only merges, and the engine has seen those plans. A new worker costs a second, in a case that needs a copy on the same machine |
 | **A claim for each change** | Nothing in 2,059,100 states of three processes. Five controls each plan an epoch twice |
 
+**A flaw in that fix.** The worker ended by an ordinary stop, which near an epoch's edge waits four slots for the plans that it may never write. It now ends at once: `TestAnOvertakenWorkerEndsAtOnceAndTheNextSigns`. [The runs with swtpm](../evidence/vault-tpm-and-fellows-test.md) found that.
+
 **Cost.** Twice the writes: two for each worker while the chain finalises, and otherwise two to six an epoch. A power cut between the two costs the next start its proof.
 
 **Tests.** `TestAWriteThatWasHeldUpLeavesNoStampOverACopys`, `TestAPlanThatWasHeldUpIsNotWrittenBesideACopys`, and the mutants `late-stamp-hides-a-copy` and `overtaken-worker-plans`.

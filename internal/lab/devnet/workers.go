@@ -118,7 +118,8 @@ func (m *member) followWorker(p *process, start, last int) {
 			continue
 		}
 		log, _ := os.ReadFile(logPath)
-		if restarts := int64(bytes.Count(log, []byte(operator.RestartLine))); m.restarts.Swap(restarts) < restarts {
+		restarts := int64(bytes.Count(log, []byte(operator.RestartLine)) + bytes.Count(log, []byte(operator.OvertakenLine)))
+		if m.restarts.Swap(restarts) < restarts {
 			m.host.check(m.startWorker(p, m.syncedCopy()))
 			go m.followWorker(p, start, pid)
 		} else if goesOn(pollInterval) { // a keeper that ends too is a crash of its own

@@ -17,31 +17,32 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
-// RestartLine is what a worker logs as it begins a restart.
-const RestartLine = "a restart was asked for"
+// A worker logs one of these lines as it begins a restart.
+const (
+	RestartLine   = "a restart was asked for"
+	OvertakenLine = "a copy of this operator has used its TPM, so the worker starts anew"
+)
 
 // Restart implements monitor.Operator. It begins an ordinary stop, after which Run returns keeper.ErrRestart.
 func (o *operator) Restart(ctx context.Context) error {
 	if err := o.checkRestart(ctx); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	o.beginRestart(RestartLine)
+	if !o.restarting.Swap(true) {
+		o.log.Info(RestartLine)
+		o.platform.Post(func() { o.driver.Stop(o.platform.stop) })
+	}
 	return nil
 }
 
-func (o *operator) beginRestart(why string) {
-	if !o.restarting.Swap(true) {
-		o.log.Info(why)
-		o.platform.Post(func() { o.driver.Stop(o.platform.stop) })
-	}
-}
-
-// restartIfOvertaken ends a worker that can write no more plans.
+// restartIfOvertaken ends a worker that can write no more plans. An ordinary stop would wait for just those.
 func (o *operator) restartIfOvertaken(ctx context.Context) {
 	select {
 	case <-ctx.Done():
 	case <-o.stamps.Overtaken():
-		o.beginRestart("a copy of this operator has used its TPM, so the worker starts anew")
+		o.restarting.Store(true)
+		o.log.Info(OvertakenLine)
+		o.platform.Post(o.platform.stop)
 	}
 }
 
