@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/pool/input"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
@@ -140,10 +142,17 @@ type shownPlan struct {
 	// Contracts are the withdrawal addresses for which no wallet can send a transaction.
 	Contracts []duty.Address  `json:"contract_addresses"`
 	Queue     *requests.Queue `json:"queue"`
+	// Hours is how long the keys that are to make will take, at the usual size. It is nil if none is, or no speed is known.
+	Hours      *float64             `json:"hours"`
+	Unmeasured []cluster.OperatorID `json:"unmeasured"` // members of those whose speed is taken to be the median
 }
 
 func showPlan(chain *requests.Chain, plan *requests.Plan, contracts []duty.Address) shownPlan {
-	shown := shownPlan{[]plannedTarget{}, []unplacedValidator{}, chain.Unknown + len(chain.Unlisted), 0, contracts, chain.Queue(0)}
+	shown := shownPlan{[]plannedTarget{}, []unplacedValidator{}, chain.Unknown + len(chain.Unlisted), 0, contracts, chain.Queue(0), nil, nil}
+	var took time.Duration
+	if took, shown.Unmeasured = chain.Speeds.Predict(plan, mandate.UsualLeaves); took > 0 {
+		shown.Hours = new(took.Hours())
+	}
 	for _, t := range plan.Targets {
 		sources := make([]duty.ValidatorIndex, len(t.Sources))
 		for i, source := range t.Sources {
@@ -168,6 +177,7 @@ func izarPlanCommand(o *poolOptions) *cobra.Command {
 		Long: `Each key takes hours or days to make, so the plan has as few as the cap allows, spread over the operators.
 A validator is only ever consolidated into one with the same withdrawal address. That happens at the fork: until then
 every validator must keep running. The plan follows from the chain and this folder's keys, and changes nothing.
+It prefers fast committees, and predicts the hours. For that each operator probes its uplink for ten seconds, once a day.
 It names each withdrawal address that is a contract. Only that contract can register its validators.
 ` + aboutOutsideAtIzar,
 		Args: cobra.NoArgs,
@@ -183,7 +193,7 @@ It names each withdrawal address that is a contract. Only that contract can regi
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		o.onlyReads = !*exports
 		return o.beforeIzar(cmd, wanted, func(ctx context.Context, p openPool, chain *requests.Chain) error {
-			plan := chain.Plan(wanted.capEther)
+			plan := p.planBySpeed(ctx, chain, wanted.capEther)
 			contracts, err := plan.ContractAddresses(ctx, p.Execution)
 			if err != nil {
 				return err
@@ -229,6 +239,7 @@ func (p openPool) printIzarPlan(chain *requests.Chain, plan shownPlan, wanted *i
 	if plan.Outside > 0 {
 		cli.Say(p.cmd, "Another program runs %d of those sources, and must do so until the fork.", plan.Outside)
 	}
+	p.sayHours(plan, keyless)
 	for _, address := range plan.Contracts {
 		cli.Say(p.cmd, "The withdrawal address %v is a CONTRACT. Ask its owner now whether it can call %v, as a Safe can; "+
 			"if not, Izar exits its validators. --export-calls writes those calls.", address, request.Registrations)
@@ -292,7 +303,7 @@ func (o *poolOptions) withKeylessTargets(
 		if err := p.keepOutside(chain, wanted.outside); err != nil {
 			return err
 		}
-		plan := chain.Plan(wanted.capEther)
+		plan := p.planBySpeed(ctx, chain, wanted.capEther)
 		if keys := plan.Keyless(); len(keys) > 0 {
 			err = work(ctx, p, keys)
 		} else {

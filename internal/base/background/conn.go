@@ -17,7 +17,7 @@ import (
 
 // Layout: The streams of a ceremony
 //
-// After the answer to `join-ceremony` or `fetch-table`, the connection carries streams, in frames of one byte and a
+// After the answer to `join-ceremony`, `fetch-table`, `fetch-table-from` or `take-probe`, the connection carries streams, in frames of one byte and a
 // big-endian 32-bit count. A byte under 0x80 names a stream, and so many bytes follow. 0x80 plus a stream says that so many
 // more of its bytes were read, and 0xff that so many more bytes have come. A stream may have 1 MiB unread.
 
@@ -43,6 +43,7 @@ var errBroken = errors.New("the other end has broken the rules of the streams")
 // Conn is one end of some streams. Both ends must have as many.
 type Conn struct {
 	raw    net.Conn
+	uplink *Uplink
 	failed chan struct{}
 	owing  chan struct{} // signalled when a receipt or a credit is due
 	// These two are locks, which are held across waits.
@@ -66,10 +67,13 @@ type stream struct {
 	credit  int // the bytes that we may send
 }
 
-// NewConn takes over a connection, for fewer than 127 streams.
-func NewConn(raw net.Conn, streams int) *Conn {
+// NewConn takes over a connection, for fewer than 127 streams. It shares an Uplink with no other.
+func NewConn(raw net.Conn, streams int) *Conn { return new(Uplink).NewConn(raw, streams) }
+
+// NewConn is the function of that name, for a connection that goes over this uplink.
+func (u *Uplink) NewConn(raw net.Conn, streams int) *Conn {
 	c := &Conn{
-		raw: raw, failed: make(chan struct{}), owing: make(chan struct{}, 1),
+		raw: raw, uplink: u, failed: make(chan struct{}), owing: make(chan struct{}, 1),
 		turn: make(chan struct{}, 1), writing: make(chan struct{}, 1),
 		streams: make([]stream, streams), window: window{size: leastWindow},
 	}
@@ -142,7 +146,12 @@ func (c *Conn) take(kind byte, count int, payload []byte) bool {
 	defer c.mu.Unlock()
 	if kind == receiptFrame {
 		c.hasRoom.Signal()
-		return c.window.acknowledge(count, time.Now())
+		now := time.Now()
+		isSound := c.window.acknowledge(count, now)
+		if isSound && count > 0 && c.window.base > 0 {
+			c.window.uplinksFrame = c.uplink.acknowledge(count, &c.window, now)
+		}
+		return isSound
 	}
 	if int(kind&^creditFrame) >= len(c.streams) {
 		return false
@@ -258,9 +267,14 @@ func (c *Conn) takeRoom(most int) (int, error) {
 	time.Sleep(pause)
 
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	for c.window.isFull() && c.err == nil {
 		c.hasRoom.Wait()
 	}
+	most = min(most, c.window.frameSize())
+	c.mu.Unlock()
+	time.Sleep(c.uplink.pause(most, time.Now()))
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return c.window.send(most, time.Now()), c.err
 }

@@ -24,6 +24,14 @@ func NewProcessors() *Processors {
 	return &Processors{places: make(chan struct{}, max(1, all/2)), rests: all == 1}
 }
 
+// Share returns how many processors' time the work can have.
+func (p *Processors) Share() float64 {
+	if p.rests {
+		return 0.5
+	}
+	return float64(cap(p.places))
+}
+
 // Acquire waits for a processor.
 func (p *Processors) Acquire() {
 	p.places <- struct{}{}

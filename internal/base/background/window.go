@@ -11,6 +11,9 @@ const (
 	shortestFrame = 1400                // unless there is less to send
 	longestFrame  = 64<<10 - headerSize // so that it fills four records of TLS
 
+	// A frame fills whole packets of TCP, with its header and that of TLS.
+	packetSize, frameOverhead = 1448, headerSize + 22
+
 	// baseMemory is how long the shortest round trip is remembered, at least. A path may become longer.
 	baseMemory = 5 * time.Minute
 )
@@ -23,12 +26,14 @@ type window struct {
 	size, flying int
 	frames       []flight  // oldest first
 	next         time.Time // when the next frame is due
+	uplinksFrame int       // as its Uplink last said
 
 	base, formerBase time.Duration // the shortest round trip since baseSince, and in the period before
 	baseSince        time.Time
 
 	// A lost packet holds up all frames behind it, for the round trip in which it is sent again. A queue grows by degrees.
 	lastTrip time.Duration
+	isHeldUp bool      // a lost packet may have lengthened that trip
 	leapAt   time.Time // when a round trip was last longer than the one before by half of the base
 }
 
@@ -41,9 +46,12 @@ type flight struct {
 
 func (w *window) goal() time.Duration { return min(w.base, w.formerBase) + QueueTarget }
 
-// frameSize is what we send in an eighth of the target, so that a frame by itself is no queue to speak of.
+// frameSize is what we send in an eighth of the target, so that a frame by itself is no queue to speak of. Each frame draws
+// a receipt, though. So a connection that has only a part of a known uplink sends up to four times as much.
 func (w *window) frameSize() int {
-	return min(max(int(int64(w.size)*int64(QueueTarget/8)/int64(w.goal())), shortestFrame), longestFrame)
+	size := int(int64(w.size) * int64(QueueTarget/8) / int64(w.goal()))
+	size = max(size, min(4*size, w.uplinksFrame))
+	return min(max((size+frameOverhead)/packetSize*packetSize-frameOverhead, shortestFrame), longestFrame)
 }
 
 func (w *window) isFull() bool { return w.flying+w.frameSize() > w.size }
@@ -100,7 +108,7 @@ func (w *window) adapt(f flight, now time.Time) {
 		w.size = max(int(float64(w.size)/2*float64(w.goal()-QueueTarget)/float64(w.goal())), leastWindow)
 		w.base, w.formerBase, w.baseSince = trip, w.base, now
 	}
-	w.base, w.lastTrip = min(w.base, trip), trip
+	w.base, w.lastTrip, w.isHeldUp = min(w.base, trip), trip, f.sent.Before(w.leapAt)
 	goal := w.goal()
 	fitting := min(2*f.size, int(float64(f.flying)*float64(goal)/float64(trip)))
 	if trip > goal {
@@ -119,7 +127,7 @@ func (w *window) adapt(f flight, now time.Time) {
 // shrink takes a late receipt. If a lost packet may be the cause, we give way only a little, and see the next round trip.
 func (w *window) shrink(f flight, trip time.Duration) {
 	factor := float64(w.goal()) / float64(trip)
-	if f.sent.Before(w.leapAt) {
+	if w.isHeldUp {
 		factor = max(factor, 0.95)
 	}
 	w.size = max(min(w.size, int(float64(f.size)*factor)), leastWindow)

@@ -32,6 +32,7 @@ type committee struct {
 	testing.TB
 	members [4]*Member
 	epochs  [4]uint64
+	goDeep  [4]bool // what each has heard of the others
 	// link returns the two ends of a connection, the lower seat's first.
 	link func(lower, higher txmss.Seat) (net.Conn, net.Conn)
 }
@@ -46,7 +47,7 @@ func newCommittee(t testing.TB, leaves uint32) *committee {
 		order.Members = append(order.Members, manifest.KeyOf(identities[seat]))
 	}
 	for seat, identity := range identities {
-		c.members[seat] = must(Begin(Config{filepath.Join(dir, string(rune('a'+seat))), identity, background.NewProcessors(), stoppedClock}, order))
+		c.members[seat] = must(Begin(Config{filepath.Join(dir, string(rune('a'+seat))), identity, background.NewProcessors(), stoppedClock, new(background.Uplink)}, order))
 	}
 	return c
 }
@@ -86,6 +87,7 @@ func (c *committee) meet(change tamper) (certificates [4]*izarkey.Certificate, e
 				},
 				Present:     func() (uint64, uint64) { return c.epochs[m.seat], 32 },
 				CheckStands: func() error { return nil },
+				AllGoDeep:   func() bool { return c.goDeep[m.seat] },
 			})
 		})
 	}

@@ -19,14 +19,19 @@ import (
 )
 
 const (
-	// parties is how many batches are under way at once. A batch takes some 40 round trips, whatever the bandwidth.
-	// Each party has a stream of its own, and one more is for all else.
+	// parties is how many batches are under way at once beside a member on v0.3.1. Each party has a stream of its own, and
+	// the stream after those is for all else.
 	parties = 16
-	// stallLimit ends a meeting in which no batch is finished. At 1 Mbit/s, the parties' first batches take 37 minutes.
+	// deepParties is the same among later members, with the further streams after that one. A batch takes some 40 round
+	// trips, whatever the bandwidth. More parties gain nothing at a gigabit and 100 ms, and each takes 4 MB.
+	deepParties = 32
+	// DeepLeaves is how many leaves they have under way.
+	DeepLeaves = deepParties * batchLeaves
+	// stallLimit, for each 16 parties, ends a meeting in which no batch is finished. At 1 Mbit/s, their first take 37 minutes.
 	stallLimit = time.Hour
 )
 
-var errStalled = errors.New("no batch has been finished for an hour")
+var errStalled = errors.New("no batch has been finished for an hour or more")
 
 // meeting is one stretch of time in which all four members are connected.
 type meeting struct {
@@ -37,6 +42,8 @@ type meeting struct {
 	conns [txmss.Members]*background.Conn
 	all   mpc.Group
 	stall *time.Timer
+	// depth is how many batches are under way at once.
+	depth int
 }
 
 // Meet holds one meeting, and returns the certificate. After an error, meet again: only unfinished batches are lost.
@@ -48,7 +55,7 @@ func (m *Member) Meet(ctx context.Context, venue Venue) (*izarkey.Certificate, e
 	if err := g.gather(); err != nil {
 		return nil, err
 	}
-	g.stall = time.AfterFunc(stallLimit, func() { g.end(errStalled) })
+	g.stall = time.AfterFunc(g.patience(), func() { g.end(errStalled) })
 	defer g.stall.Stop()
 
 	before := m.stored().Furthest
@@ -82,7 +89,7 @@ func (g *meeting) gather() error {
 				g.end(fmt.Errorf("%s has not joined: %w", g.Names[seat], err))
 				return
 			}
-			conn := background.NewConn(raw, parties+1)
+			conn := g.Uplink.NewConn(raw, deepParties+1)
 			g.conns[seat] = conn
 			context.AfterFunc(g.ctx, conn.Close)
 			go func() { g.end(fmt.Errorf("the connection to %s has ended: %w", g.Names[seat], conn.Wait())) }()
@@ -92,9 +99,13 @@ func (g *meeting) gather() error {
 	if err := context.Cause(g.ctx); err != nil {
 		return err
 	}
-	g.all = g.group(parties)
+	if g.all, g.depth = g.group(parties), parties; g.AllGoDeep != nil && g.AllGoDeep() {
+		g.depth = deepParties
+	}
 	return nil
 }
+
+func (g *meeting) patience() time.Duration { return stallLimit * time.Duration(g.depth/parties) }
 
 func (g *meeting) group(stream int) mpc.Group {
 	group := mpc.Group{Seat: g.seat}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/background"
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/base/mpc"
 	"github.com/splitkey/splitkey/internal/base/txmss"
@@ -24,12 +25,16 @@ type Config struct {
 	Identity   ed25519.PrivateKey
 	Processors mpc.Processor
 	Now        func() time.Time
+	Uplink     *background.Uplink
 }
 
 // Venue is what a meeting needs beside the member's files.
 type Venue struct {
 	// Connect waits until it has a connection on which a seat's holder is about to meet us, or ctx ends.
 	Connect func(ctx context.Context, seat txmss.Seat) (net.Conn, error)
+	// AllGoDeep reports, after the three connections are made, whether each seat has said on its own that it can have
+	// DeepLeaves under way. Nil stands for no.
+	AllGoDeep func() bool
 	// Present returns the present epoch, and how many slots an epoch has.
 	Present func() (epoch, slots uint64)
 	// CheckStands fails if the order may no longer be carried out. It is asked from time to time, and before we sign the certificate.

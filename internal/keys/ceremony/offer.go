@@ -85,7 +85,7 @@ func (g *meeting) giveTable(to txmss.Seat) error {
 
 // takeTable keeps our own batches until it has checked the whole copy.
 func (g *meeting) takeTable(offer *tableOffer) error {
-	conn, charter, partial := g.conns[offer.from], g.stored().Charter, g.TablePath()+".part"
+	conn, charter, partial := g.conns[offer.from], g.stored().Charter, g.TablePath()+partSuffix
 	named := charter.Draft
 	if _, err := io.ReadFull(conn.Stream(0), named.Table[:]); err != nil {
 		return err
@@ -94,7 +94,7 @@ func (g *meeting) takeTable(offer *tableOffer) error {
 	if err != nil {
 		return err
 	}
-	if err = cmp.Or(receiveTable(conn, &named, file, func(int64) {}), file.Close()); err == nil {
+	if err = cmp.Or(receiveTable(conn, &named, file, 0, nil), file.Close()); err == nil {
 		charter, err = g.withTableAt(charter, partial)
 	}
 	if err == nil && charter.whole() != offer.whole {

@@ -2,7 +2,9 @@ package ceremony
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -79,16 +81,23 @@ const verdictTime = time.Second
 
 // makeBatches deals the batches out to the parties, so that each is tried once. The first failure ends the run.
 func (g *meeting) makeBatches(c *chartered, b *batches, missing []int) error {
+	// A liar may have told only some of us that it goes deep. Their batches must not meet the others' on one stream.
+	if g.depth != parties {
+		mark := sha256.Sum256(fmt.Appendf(nil, "splitkey ceremony: %d parties", g.depth))
+		if err := g.all.Confirm("how many batches are under way", mark[:]); err != nil {
+			return err
+		}
+	}
 	run, err := g.all.NewRun(c.parameter(), c.Masks)
 	if err != nil {
 		return err
 	}
-	finished, failures := make(chan struct{}, len(missing)), make([]error, parties)
+	finished, failures := make(chan struct{}, len(missing)), make([]error, g.depth)
 	var working sync.WaitGroup
-	for number := range min(parties, len(missing)) {
+	for number := range min(g.depth, len(missing)) {
 		working.Go(func() {
-			party := run.Party(g.group(number), number, g.Processors)
-			for i := number; i < len(missing); i += parties {
+			party := run.Party(g.group(number+min(number/parties, 1)), number, g.Processors)
+			for i := number; i < len(missing); i += g.depth {
 				entries, err := party.Make(uint32(missing[i]*b.leaves), b.leaves)
 				if err == nil {
 					err = b.put(missing[i], entries)
@@ -121,7 +130,7 @@ func (g *meeting) follow(b *batches, kept int, finished <-chan struct{}) (err er
 	g.noteMade(kept*b.leaves, 0, 0)
 	for range finished {
 		made++
-		g.stall.Reset(stallLimit)
+		g.stall.Reset(g.patience())
 		g.noteMade((kept+made)*b.leaves, made*b.leaves, time.Since(began))
 		if made%syncEvery == 0 && err == nil {
 			if err = cmp.Or(b.sync(), g.update(func(*record) {}), g.CheckStands()); err != nil {

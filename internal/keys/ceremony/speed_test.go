@@ -71,6 +71,7 @@ func BenchmarkCeremony(b *testing.B) {
 	link := map[bool]func(*testing.B) linker{false: overLoopback, true: overPackets}[*benchPackets](b)
 	for range b.N {
 		c := newCommittee(b, uint32(*benchLeaves))
+		c.goDeep = [4]bool{true, true, true, true}
 		c.link = func(lower, higher txmss.Seat) (net.Conn, net.Conn) {
 			caller, callee := link(lower, higher)
 			return tls.Client(caller, config), tls.Server(callee, config)

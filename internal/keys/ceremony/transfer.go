@@ -42,16 +42,19 @@ func CheckTable(c *izarkey.Certificate, path string) error {
 	return cmp.Or(err, file.Close(), checkSum(c, sum))
 }
 
+var errWrongTable = errors.New("the table is not the one that the certificate names")
+
 func checkSum(c *izarkey.Certificate, sum hash.Hash) error {
 	if manifest.Digest(sum.Sum(nil)) != c.Table {
-		return errors.New("the table is not the one that the certificate names")
+		return errWrongTable
 	}
 	return nil
 }
 
-// SendTable is the answer to keyapi.FetchTable. It leaves room on the uplink as a meeting does, and closes the connection.
-func SendTable(raw net.Conn, table io.Reader) error {
-	conn := background.NewConn(raw, 1)
+// SendTable is the answer to keyapi.FetchTable and FetchTableFrom. It leaves room on the uplink as a meeting does, and closes the
+// connection.
+func SendTable(uplink *background.Uplink, raw net.Conn, table io.Reader) error {
+	conn := uplink.NewConn(raw, 1)
 	defer conn.Close()
 	if _, err := io.Copy(conn.Stream(0), table); err != nil {
 		return err
@@ -61,40 +64,100 @@ func SendTable(raw net.Conn, table io.Reader) error {
 	return nil
 }
 
-// FetchTable gets a certified key's table from a member that was greeted, and closes the connection.
-// The path gets nothing but the whole table that the certificate names, synced. progress is told the bytes so far.
-func FetchTable(ctx context.Context, raw *keyapi.Conn, c *izarkey.Certificate, path string, progress func(int64)) error {
+// partSuffix ends the name of a table that has not come whole.
+const partSuffix = ".part"
+
+// Fetch gets a certified key's table. What has come outlasts a failure, and any member can send the rest.
+type Fetch struct {
+	Certificate *izarkey.Certificate
+	Path        string // gets nothing but the whole table that the certificate names, synced
+	Uplink      *background.Uplink
+	Progress    func(bytes int64) // may be nil
+}
+
+// Lacking returns how many bytes have yet to come.
+func (f Fetch) Lacking() int64 { return tableSize(f.Certificate) - f.have() }
+
+func tableSize(c *izarkey.Certificate) int64 { return int64(c.Charter.Layout.Leaves) * txmss.EntrySize }
+
+func (f Fetch) have() int64 {
+	part, err := os.Stat(f.Path + partSuffix)
+	if err != nil || part.Size() > tableSize(f.Certificate) {
+		return 0
+	}
+	return part.Size()
+}
+
+// From calls one member again for as long as each call brings a piece. Only the whole table can be checked, and a wrong one
+// may be the fault of whoever sent its first part. So that member then gets one try from the start.
+func (f Fetch) From(ctx context.Context, call func() (*keyapi.Conn, error)) error {
+	for mayBeSpoilt, furthest := f.have() > 0, f.have(); ; {
+		conn, err := call()
+		if err == nil {
+			err = f.over(ctx, conn)
+		}
+		switch have := f.have(); {
+		case err == nil || ctx.Err() != nil:
+			return err
+		case errors.Is(err, errWrongTable) && mayBeSpoilt:
+			mayBeSpoilt, furthest = false, 0
+		case have >= furthest+pieceSize:
+			furthest = have
+		default:
+			return err
+		}
+	}
+}
+
+// over closes the connection.
+func (f Fetch) over(ctx context.Context, raw *keyapi.Conn) (err error) {
 	defer raw.Close() //nolint:errcheck // we only read
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	result, err := keyapi.FetchTable.AskOne(raw, c.Charter.Validator, pieceTime)
+	var result keyapi.Result[keyapi.None]
+	validator, from := f.Certificate.Charter.Validator, f.have()
+	if from > 0 && raw.Version >= keyapi.ProbesVersion {
+		result, err = keyapi.FetchTableFrom.AskOne(raw, keyapi.TableRest{Validator: validator, From: uint64(from)}, pieceTime)
+	} else {
+		from = 0
+		result, err = keyapi.FetchTable.AskOne(raw, validator, pieceTime)
+	}
 	if err := cmp.Or(err, result.Err(), raw.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
-	conn := background.NewConn(raw, 1)
+	conn := f.Uplink.NewConn(raw, 1)
 	defer conn.Close()
 
-	partial := path + ".part"
-	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	part := f.Path + partSuffix
+	file, err := os.OpenFile(part, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(receiveTable(conn, c, file, progress), file.Close()); err != nil {
-		return errors.Join(cmp.Or(ctx.Err(), err), os.Remove(partial))
+	switch err := cmp.Or(receiveTable(conn, f.Certificate, file, from, f.Progress), file.Close()); {
+	case errors.Is(err, errWrongTable):
+		return errors.Join(err, os.Remove(part))
+	case err != nil:
+		return cmp.Or(ctx.Err(), err)
 	}
-	return os.Rename(partial, path)
+	return os.Rename(part, f.Path)
 }
 
-func receiveTable(conn *background.Conn, c *izarkey.Certificate, file *os.File, progress func(int64)) error {
+// receiveTable keeps so many of the file's bytes, and adds the rest.
+func receiveTable(conn *background.Conn, c *izarkey.Certificate, file *os.File, have int64, progress func(int64)) error {
+	sum, size := sha256.New(), tableSize(c)
+	_, err := io.CopyN(sum, file, have)
+	if err := cmp.Or(err, file.Truncate(have)); err != nil {
+		return err
+	}
 	tooSlow := time.AfterFunc(pieceTime, conn.Close)
 	defer tooSlow.Stop()
-	sum, size := sha256.New(), int64(c.Charter.Layout.Leaves)*txmss.EntrySize
-	for have := int64(0); have < size; tooSlow.Reset(pieceTime) {
-		n, err := io.CopyN(io.MultiWriter(file, sum), conn.Stream(0), min(pieceSize, size-have))
+	for ; have < size; tooSlow.Reset(pieceTime) {
+		n, err := io.CopyN(io.MultiWriter(file, sum), conn.Download(0), min(pieceSize, size-have))
 		if err := cmp.Or(err, file.Sync()); err != nil {
 			return err
 		}
-		have += n
-		progress(have)
+		if have += n; progress != nil {
+			progress(have)
+		}
 	}
-	return checkSum(c, sum)
+	return cmp.Or(checkSum(c, sum), file.Sync())
 }

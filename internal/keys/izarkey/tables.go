@@ -59,6 +59,9 @@ func (t Tables) CheckRoom(size int64) error {
 	return nil
 }
 
+// FetchPath returns where a table that is fetched lies until it is installed.
+func (t Tables) FetchPath(key xmss.PublicKey) string { return t.path(key, "table.fetched") }
+
 // Scan reads a whole table, and returns the key's tree and the table's hash.
 func Scan(path string, parameter xmss.Value, leaves uint32) (*xmss.Tree, manifest.Digest, error) {
 	return scan(path, parameter, leaves, func([]byte) {})
@@ -230,7 +233,7 @@ func (c *Certificate) scan(path string) (_ *xmss.Tree, sums []byte, _ error) {
 
 // Remove deletes a key's files.
 func (t Tables) Remove(key xmss.PublicKey) (err error) {
-	for _, extension := range []string{"table", "tree", "sums", "suspect"} {
+	for _, extension := range []string{"table", "tree", "sums", "suspect", "table.fetched", "table.fetched.part"} {
 		err = errors.Join(err, os.RemoveAll(t.path(key, extension)))
 	}
 	return err

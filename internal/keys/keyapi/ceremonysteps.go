@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -28,9 +29,34 @@ var (
 	EraseCeremony    = declare[tbls.PublicKey, None]("erase-ceremony", maxEach)
 
 	// These have one question. After the answer, the connection carries the streams of package base/background.
-	JoinCeremony = declare[CeremonyCall, None]("join-ceremony", maxEach) // from another member
-	FetchTable   = declare[tbls.PublicKey, None]("fetch-table", maxEach) // from a member, or the hot key
+	JoinCeremony   = declare[CeremonyCall, None]("join-ceremony", maxEach) // from another member
+	FetchTable     = declare[tbls.PublicKey, None]("fetch-table", maxEach) // from a member, or the hot key
+	FetchTableFrom = declare[TableRest, None]("fetch-table-from", maxEach) // likewise
+	TakeProbe      = declare[None, None]("take-probe", maxEach)            // from another operator, whose bytes are dropped
+
+	// MeasureSpeed has one question: the peers to probe, unless the operator has measured its speed within a day.
+	MeasureSpeed = declare[[]cluster.OperatorID, Speed]("measure-speed", maxEach)
 )
+
+// ProbesVersion is the first version of the steps with `fetch-table-from`, `take-probe` and `measure-speed`.
+const ProbesVersion = 6
+
+// TableRest asks for a table but for its first bytes.
+type TableRest struct {
+	Validator tbls.PublicKey `codec:"1,pubkey"`    // the validator's BLS key
+	From      uint64         `codec:"2,from_byte"` // the first that is wanted
+}
+
+// MostProbed is how many peers an operator probes at once.
+const MostProbed = 6
+
+// Speed is an operator's own word on what bounds its ceremonies.
+type Speed struct {
+	BytesPerSecond   uint64        `codec:"1,bytes_per_second"`  // that its uplink has carried, within its cap
+	RoundTrip        time.Duration `codec:"2,round_trip_ns"`     // the median to the peers that it has probed
+	ProcessorPercent uint32        `codec:"3,processor_percent"` // what ceremonies may use; 100 is one processor
+	Unknown          codec.Unknown
+}
 
 // CeremonyOrder has a member begin the ceremony of one of the validators that a mandate names.
 type CeremonyOrder struct {

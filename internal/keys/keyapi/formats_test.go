@@ -78,6 +78,9 @@ func TestSampleSteps(t *testing.T) {
 	checkStep(t, EraseCeremony)
 	checkStep(t, JoinCeremony)
 	checkStep(t, FetchTable)
+	checkStep(t, FetchTableFrom)
+	checkStep(t, TakeProbe)
+	checkStep(t, MeasureSpeed)
 	checkStep(t, CheckSeat)
 	checkStep(t, FetchSeat)
 }

@@ -6,8 +6,9 @@
 // operator that has lost its disk.
 //
 // The steps that read the log, or show what an operator holds and how it is doing, are open to the pool's reader key and
-// to its operators. `join-ceremony` takes one of the ceremony's members, and `fetch-table` the hot key or a member of any
-// of the validator's generations. `check-seat` and `fetch-seat` take a member of the leanXMSS key. All others take the hot key.
+// to its operators. `join-ceremony` takes one of the ceremony's members, `take-probe` any of the pool's operators, and
+// `fetch-table` and `fetch-table-from` the hot key or a member of any of the validator's generations.
+// `check-seat` and `fetch-seat` take a member of the leanXMSS key. All others take the hot key.
 package keyapi
 
 import (
@@ -46,7 +47,10 @@ var (
 )
 
 // Conn is a connection between a pool and an operator. It carries one request at a time.
-type Conn struct{ net.Conn }
+type Conn struct {
+	net.Conn
+	Version int // of the steps, as the operator that we have called has greeted us; else zero
+}
 
 var errNotHybrid = errors.New("its release lacks ML-KEM, so no share may travel to it: its owner must upgrade it")
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
@@ -39,7 +40,7 @@ func (p *poolConn) Read(b []byte) (int, error) {
 // writeStream spoils a table while we cheat.
 func (p *poolConn) writeStream(frame []byte) (int, error) {
 	const longestHeader = 64
-	if p.takenOver == keyapi.FetchTable.Name && len(frame) > longestHeader && len(p.cheat.how()) > 0 && !p.spoilt.Swap(true) {
+	if strings.HasPrefix(p.takenOver, keyapi.FetchTable.Name) && len(frame) > longestHeader && len(p.cheat.how()) > 0 && !p.spoilt.Swap(true) {
 		p.cheat.log.Info("cheating", "by", "a false table")
 		frame = slices.Clone(frame)
 		frame[len(frame)-1] ^= 1
@@ -56,7 +57,7 @@ func (p *poolConn) Write(b []byte) (int, error) {
 		return 0, err
 	}
 	p.request = nil
-	if r.Step == keyapi.FetchTable.Name || r.Step == keyapi.JoinCeremony.Name {
+	if slices.Contains([]string{keyapi.FetchTable.Name, keyapi.FetchTableFrom.Name, keyapi.JoinCeremony.Name, keyapi.TakeProbe.Name}, r.Step) {
 		p.takenOver = r.Step
 	}
 	ways := p.cheat.how()

@@ -38,6 +38,8 @@ type Agent struct {
 	tables     izarkey.Tables
 	processors *background.Processors
 	relayed    forwarderBudget
+	uplink     *background.Uplink
+	gauge      gauge
 
 	// changing is a lock for all that starts or stops a job. It is held across waits.
 	changing chan struct{}
@@ -48,9 +50,9 @@ type Agent struct {
 }
 
 // New returns an agent that takes no order until Run. With no tables it never does.
-func New(env keyenv.Env, tables izarkey.Tables) *Agent {
+func New(env keyenv.Env, tables izarkey.Tables, uplink *background.Uplink) *Agent {
 	return &Agent{
-		Env: env, tables: tables, processors: background.NewProcessors(),
+		Env: env, tables: tables, processors: background.NewProcessors(), uplink: uplink, gauge: newGauge(),
 		changing: make(chan struct{}, 1), jobs: map[tbls.PublicKey]*job{},
 	}
 }
@@ -93,7 +95,7 @@ func (a *Agent) takeUp() {
 func (a *Agent) config(name string) ceremony.Config {
 	return ceremony.Config{
 		Dir: filepath.Join(string(a.tables), Dir, name), Identity: a.ShareDB.Contents().Identity,
-		Processors: a.processors, Now: a.Host.Now,
+		Processors: a.processors, Now: a.Host.Now, Uplink: a.uplink,
 	}
 }
 

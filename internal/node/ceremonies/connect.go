@@ -7,9 +7,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"time"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -65,9 +65,9 @@ func (c notifyingConn) Close() error {
 	return c.Conn.Close()
 }
 
-// SendTable answers keyapi.FetchTable. A table is no secret, but it is large.
-func (a *Agent) SendTable(log *poolstate.State, caller manifest.Key, validator tbls.PublicKey) (Takeover, error) {
-	v, _ := a.ShareDB.Contents().Of(log.Pool, validator)
+// SendTable answers keyapi.FetchTable and FetchTableFrom. A table is no secret, but it is large.
+func (a *Agent) SendTable(log *poolstate.State, caller manifest.Key, q keyapi.TableRest) (Takeover, error) {
+	v, _ := a.ShareDB.Contents().Of(log.Pool, q.Validator)
 	if v.Izar == nil {
 		return nil, errors.New("we have no leanXMSS key of the validator")
 	}
@@ -81,23 +81,32 @@ func (a *Agent) SendTable(log *poolstate.State, caller manifest.Key, validator t
 		return nil, errors.New("a table goes only to the pool, and to the validator's members")
 	}
 	path := a.tables.TablePath(v.Izar.Certificate.Key)
-	if _, err := os.Stat(path); err != nil {
+	file, err := os.Stat(path)
+	if err != nil {
 		return nil, errors.New("we have lost the table")
+	}
+	if q.From > uint64(file.Size()) {
+		return nil, errors.New("our table is not so long")
 	}
 	return func(_ context.Context, conn net.Conn) error {
 		table, err := os.Open(path)
 		if err != nil {
 			return err
 		}
-		return errors.Join(ceremony.SendTable(a.relayed.pace(conn, caller), table), table.Close())
+		rest := io.NewSectionReader(table, int64(q.From), file.Size())
+		return errors.Join(ceremony.SendTable(a.uplink, a.relayed.pace(conn, caller), rest), table.Close())
 	}, nil
 }
 
 // candidate is a connection at whose other end the member is about to meet us. It is closed unless keep reports true.
 type candidate struct {
 	net.Conn
-	keep func() bool
+	keep     func() bool
+	goesDeep bool
 }
+
+// goingDeep is the byte of a member that can have ceremony.DeepLeaves under way. One on v0.3.1 sends zero, and takes any byte.
+const goingDeep = 1
 
 // connect is a ceremony.Venue's. Each of the two members calls the other, since one behind NAT can call directly, and can be
 // called only through forwarders. The higher seat sends a byte on each connection, and the lower answers on the one it chooses.
@@ -108,17 +117,18 @@ func (j *job) connect(ctx context.Context, seat txmss.Seat) (net.Conn, error) {
 	greet := func(conn net.Conn) (err error) {
 		keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
 		if err = conn.SetDeadline(time.Time{}); err == nil && !chooses {
-			_, err = conn.Write([]byte{0})
+			_, err = conn.Write([]byte{goingDeep})
 		}
+		heard := []byte{0}
 		if err == nil {
-			_, err = io.ReadFull(conn, []byte{0})
+			_, err = io.ReadFull(conn, heard)
 		}
 		if err != nil {
 			_ = conn.Close()
 			return errAbsent
 		}
 		select {
-		case candidates <- candidate{conn, keep}:
+		case candidates <- candidate{conn, keep, heard[0] >= goingDeep}:
 		case <-ctx.Done():
 		}
 		return nil
@@ -145,13 +155,14 @@ func (j *job) connect(ctx context.Context, seat txmss.Seat) (net.Conn, error) {
 		}
 	}
 	if chooses {
-		if _, err := chosen.Write([]byte{0}); err != nil {
+		if _, err := chosen.Write([]byte{goingDeep}); err != nil {
 			return nil, err
 		}
 	}
 	if !chosen.keep() {
 		return nil, errAbsent
 	}
+	j.isShallow[seat].Store(!chosen.goesDeep)
 	return j.relayed.pace(chosen.Conn, j.order.Members[seat]), nil
 }
 
@@ -177,6 +188,10 @@ func (j *job) keepCalling(ctx context.Context, seat txmss.Seat, greet func(net.C
 		}
 		wait.ForSignalWithin(ctx, called, pause)
 	}
+}
+
+func (j *job) allGoDeep() bool {
+	return !slices.ContainsFunc(j.otherSeats(), func(seat txmss.Seat) bool { return j.isShallow[seat].Load() })
 }
 
 func (j *job) call(ctx context.Context, seat txmss.Seat) (net.Conn, error) {

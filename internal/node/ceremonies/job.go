@@ -33,11 +33,12 @@ const (
 // job takes one ceremony from its order to the proof of possession.
 type job struct {
 	*Agent
-	member  *ceremony.Member
-	order   *ceremony.Order
-	offers  [txmss.Members]chan net.Conn // the calls of each seat, for the next meeting
-	problem atomic.Pointer[string]
-	stop    func() // returns once the job has stopped. It needs Agent.changing, as start does
+	member    *ceremony.Member
+	order     *ceremony.Order
+	offers    [txmss.Members]chan net.Conn // the calls of each seat, for the next meeting
+	isShallow [txmss.Members]atomic.Bool   // what each seat has said on its last connection
+	problem   atomic.Pointer[string]
+	stop      func() // returns once the job has stopped. It needs Agent.changing, as start does
 }
 
 func newJob(a *Agent, member *ceremony.Member) *job {
@@ -166,7 +167,7 @@ func (j *job) certificate(ctx context.Context) (*izarkey.Certificate, error) {
 		return nil, keyenv.ErrNoLog
 	}
 	venue := ceremony.Venue{
-		Connect: j.connect,
+		Connect: j.connect, AllGoDeep: j.allGoDeep,
 		Present: func() (epoch, slots uint64) {
 			spec := log.Definition.Network.Spec(log.Definition.ChainSpec)
 			return uint64(log.EpochAt(j.Host.Now())), uint64(spec.SlotsPerEpoch)
@@ -238,15 +239,12 @@ func (j *job) findTable(ctx context.Context, c *izarkey.Certificate) (_ string, 
 			return path, nil
 		}
 	}
-	if err := j.checkDisk(j.order.TableSize()); err != nil {
+	fetch := ceremony.Fetch{Certificate: c, Path: fetched, Uplink: j.uplink}
+	if err := j.checkDisk(fetch.Lacking()); err != nil {
 		return "", err
 	}
 	for _, seat := range j.otherSeats() {
-		var conn *keyapi.Conn
-		if conn, err = j.dial(ctx, seat); err == nil {
-			err = ceremony.FetchTable(ctx, conn, c, fetched, func(int64) {})
-		}
-		if err == nil {
+		if err = fetch.From(ctx, func() (*keyapi.Conn, error) { return j.dial(ctx, seat) }); err == nil {
 			return fetched, nil
 		}
 	}

@@ -32,7 +32,7 @@ func TestOnlyTheHotKeyMayAskForAStepThatSignsOrStores(t *testing.T) {
 			keyapi.Survey.Name, keyapi.Show.Name, keyapi.ListNodes.Name, keyapi.ShowSwitch.Name, keyapi.FinalWord.Name,
 			keyapi.ListPeerStats.Name, keyapi.ShowCondition.Name, keyapi.ListSuspects.Name, keyapi.Glance.Name,
 			keyapi.ListCeremonies.Name, keyapi.ShowIzarKey.Name, keyapi.JoinCeremony.Name, keyapi.FetchTable.Name,
-			keyapi.CheckSeat.Name, keyapi.FetchSeat.Name,
+			keyapi.FetchTableFrom.Name, keyapi.TakeProbe.Name, keyapi.CheckSeat.Name, keyapi.FetchSeat.Name,
 		}
 		for _, step := range keyapi.Steps() {
 			for _, key := range []ed25519.PrivateKey{manifest.ReaderKey(p.State.Pool), p.op[2].identity} {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -43,8 +44,22 @@ func init() {
 		return none, err
 	})
 	servesOne(keyapi.FetchTable, aLog, func(pc *poolConnection, validator tbls.PublicKey) (none keyapi.None, err error) {
-		pc.takeover, err = pc.m.ceremonies.SendTable(pc.log.Head, pc.caller.key, validator)
+		pc.takeover, err = pc.m.ceremonies.SendTable(pc.log.Head, pc.caller.key, keyapi.TableRest{Validator: validator})
 		return none, err
+	})
+	servesOne(keyapi.FetchTableFrom, aLog, func(pc *poolConnection, q keyapi.TableRest) (none keyapi.None, err error) {
+		pc.takeover, err = pc.m.ceremonies.SendTable(pc.log.Head, pc.caller.key, q)
+		return none, err
+	})
+	servesOne(keyapi.TakeProbe, nothing, func(pc *poolConnection, _ keyapi.None) (none keyapi.None, _ error) {
+		if !pc.kind().isOperator {
+			return none, errors.New("only the pool's operators may probe us")
+		}
+		pc.takeover = pc.m.ceremonies.TakeProbe
+		return none, nil
+	})
+	servesOne(keyapi.MeasureSpeed, hotKey, func(pc *poolConnection, peers []cluster.OperatorID) (keyapi.Speed, error) {
+		return pc.m.ceremonies.Speed(pc.log.Head, peers)
 	})
 }
 

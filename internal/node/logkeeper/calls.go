@@ -51,6 +51,7 @@ func (k *Keeper) callWith(ctx context.Context, pool manifest.Digest, to manifest
 		_ = conn.Close()
 		return nil, cmp.Or(ctx.Err(), err)
 	}
+	conn.Version = welcome.Answer.Version
 	return conn, nil
 }
 

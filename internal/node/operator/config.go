@@ -46,6 +46,7 @@ type Config struct {
 	MaxClockSkew    time.Duration `yaml:"max_clock_skew,omitempty"`
 	SigningTable    string        `yaml:"signing_table,omitempty"`
 	PoolLogMiB      MiB           `yaml:"pool_log_mib,omitempty"`
+	CeremonyMbit    Mbit          `yaml:"ceremony_mbit,omitempty"`
 	LogLevel        slog.Level    `yaml:"log_level,omitempty"`
 	LogFormat       string        `yaml:"log_format,omitempty"`
 
@@ -66,6 +67,20 @@ func (m *MiB) UnmarshalYAML(node *yaml.Node) error {
 		return fmt.Errorf("%q is no number of MiB: %w", node.Value, err)
 	}
 	*m = MiB(size)
+	return nil
+}
+
+// Mbit is a rate that a person has typed, in Mbit/s. Zero stands for no limit.
+type Mbit uint32
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (m *Mbit) UnmarshalYAML(node *yaml.Node) error {
+	const least, most = 2, 1_000_000 // under that, a meeting ends before its first batch does
+	rate, err := typed.Number(node.Value, most)
+	if err != nil || rate != 0 && rate < least {
+		return fmt.Errorf("%q is no whole number of Mbit/s from %d to %d; give 0 for no limit", node.Value, least, most)
+	}
+	*m = Mbit(rate)
 	return nil
 }
 

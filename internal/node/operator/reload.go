@@ -84,6 +84,7 @@ func (o *operator) reload(ctx context.Context, inForce Config) (next Config, out
 	}
 	o.logs.SetNodes(executionNodes...)
 	o.log.SetFormat(o.logFormat(next))
+	o.uplink.SetCap(uint32(next.CeremonyMbit))
 	o.profiles.Change(next.profile())
 	o.platform.Post(func() { o.driver.Reconfigure(next.AttestationWait, next.Preferences) })
 	return next, outcome, nil

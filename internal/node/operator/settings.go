@@ -59,6 +59,8 @@ var Settings = []Setting{
 	{"signing_table", Text, "off: sign with blst's own code, however many shares sign one message (default: auto)"},
 	// The status warns at three quarters. A full log takes no more changes, and holds up the start check. A change needs a restart.
 	{"pool_log_mib", Number, "if it serves several pools, how many MiB each pool's log may take (default: 2048)"},
+	// A key takes 290 GB each way at any rate, and all of its members go at the slowest one's. A change applies at once.
+	{"ceremony_mbit", Number, "the most Mbit/s, each way, for making and copying leanXMSS keys (default: all that duties leave)"},
 	// It is for test chains. Gloas takes a quarter off it. A change needs a restart.
 	{"deadline", Duration, "when attestations and blocks are due (default: as the chain says)"},
 	// Gloas takes a quarter off it. A shorter wait yields in a slot in which another pool waits longer,

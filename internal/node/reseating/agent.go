@@ -19,6 +19,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/splitkey/splitkey/internal/base/background"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -34,6 +35,7 @@ import (
 type Agent struct {
 	keyenv.Env
 	tables izarkey.Tables
+	uplink *background.Uplink
 	self   manifest.Key
 
 	woken, tablesWoken chan struct{}
@@ -55,9 +57,9 @@ type keyMember struct {
 }
 
 // New returns an Agent, which does nothing until Run is called.
-func New(env keyenv.Env, tables izarkey.Tables) *Agent {
+func New(env keyenv.Env, tables izarkey.Tables, uplink *background.Uplink) *Agent {
 	return &Agent{
-		Env: env, tables: tables, self: env.ShareDB.Contents().Record.Identity,
+		Env: env, tables: tables, uplink: uplink, self: env.ShareDB.Contents().Record.Identity,
 		woken: make(chan struct{}, 1), tablesWoken: make(chan struct{}, 1),
 		told: map[sharedb.ValidatorID]bool{}, lacking: map[sharedb.ValidatorID]Trouble{},
 		proved: map[keyMember]proof{}, failing: map[keyMember]time.Time{}, checked: map[xmss.PublicKey]tableCheck{},

@@ -42,7 +42,7 @@ func newMove() *move {
 		id := cluster.OperatorID(seat + 1)
 		c := sharedb.NewContents(testpool.Identity(id), testpool.Record(id))
 		c.Pending[first.Digest()] = sharedb.PendingShare{Sharing: first.Sharing, Share: first.Secrets[seat], Izar: h}
-		m.agents[id] = New(keyenv.Env{ShareDB: testpool.Must(sharedb.Create(memdisk.New(), vault.PasswordOf("p"), vault.Light, c))}, "")
+		m.agents[id] = New(keyenv.Env{ShareDB: testpool.Must(sharedb.Create(memdisk.New(), vault.PasswordOf("p"), vault.Light, c))}, "", nil)
 	}
 	m.dealt = m.Reshare(first, []cluster.OperatorID{1, 2, 3, 5})
 	m.name = keyapi.GenerationName{ValidatorID: first.ValidatorID, Generation: 1}
@@ -132,7 +132,7 @@ func (m *move) seat(id cluster.OperatorID, h *izarkey.Holding) {
 	c := sharedb.NewContents(testpool.Identity(id), testpool.Record(id))
 	share := m.dealt.Secrets[m.dealt.Members.PlaceOf(identityOf(id))]
 	c.Pending[m.dealt.Digest()] = sharedb.PendingShare{Sharing: m.dealt.Sharing, Share: share, Izar: h}
-	m.agents[id] = New(keyenv.Env{ShareDB: testpool.Must(sharedb.Create(memdisk.New(), vault.PasswordOf("p"), vault.Light, c))}, "")
+	m.agents[id] = New(keyenv.Env{ShareDB: testpool.Must(sharedb.Create(memdisk.New(), vault.PasswordOf("p"), vault.Light, c))}, "", nil)
 }
 
 // review has a member derive what it can, and ask the operators that run for the rest. It returns its secrets.

@@ -14,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/keys/ceremony"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/node/keyenv"
 )
@@ -94,7 +95,8 @@ func (a *Agent) keepTable(ctx context.Context, validatorID sharedb.ValidatorID, 
 }
 
 func (a *Agent) fetchTable(ctx context.Context, validatorID sharedb.ValidatorID, h *izarkey.Holding) error {
-	if err := a.tables.CheckRoom(int64(h.Certificate.Charter.Layout.Leaves) * txmss.EntrySize); err != nil {
+	fetch := ceremony.Fetch{Certificate: &h.Certificate, Path: a.tables.FetchPath(h.Certificate.Key), Uplink: a.uplink}
+	if err := a.tables.CheckRoom(fetch.Lacking()); err != nil {
 		return err
 	}
 	log := a.Logs.Final(validatorID.Pool)
@@ -105,18 +107,14 @@ func (a *Agent) fetchTable(ctx context.Context, validatorID sharedb.ValidatorID,
 	if err := errors.Join(err, os.MkdirAll(string(a.tables), 0o700)); err != nil {
 		return err
 	}
-	path := a.tables.TablePath(h.Certificate.Key) + ".fetched"
 	for _, seat := range rand.Perm(txmss.Members) {
 		member := lineups.Newest().Members[seat]
 		if member.Identity == a.self {
 			continue
 		}
-		conn, failure := a.Logs.Call(ctx, log.Pool, log.Operators[member.ID])
+		failure := fetch.From(ctx, func() (*keyapi.Conn, error) { return a.Logs.Call(ctx, log.Pool, log.Operators[member.ID]) })
 		if failure == nil {
-			failure = ceremony.FetchTable(ctx, conn, &h.Certificate, path, func(int64) {})
-		}
-		if failure == nil {
-			return a.tables.Install(h, path, nil)
+			return a.tables.Install(h, fetch.Path, nil)
 		}
 		err = fmt.Errorf("operator %d: %w", member.ID, failure)
 	}

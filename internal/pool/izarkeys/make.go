@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// atOnce is how many ceremonies we give an operator. One fills its uplink, and the second while the first is held up.
-	atOnce = 2
+	// AtOnce is how many ceremonies we give an operator. One fills its uplink, and the second while the first is held up.
+	AtOnce = 2
 
 	// A ceremony is blocked after so many meetings in a row, or so long, with no progress.
 	mostFutile   = 20
@@ -236,7 +236,7 @@ func (m *maker) isBusy(member cluster.OperatorID) bool {
 			active++
 		}
 	}
-	return active >= atOnce
+	return active >= AtOnce
 }
 
 // finish waits for all members to have the key. It then does with three, since a liar can deny that it has it.

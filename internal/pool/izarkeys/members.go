@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/splitkey/splitkey/internal/base/background"
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/txmss"
@@ -201,18 +202,19 @@ func (p Pool) keep(ctx context.Context, k *Key, holders []cluster.OperatorID) er
 }
 
 func (p Pool) copyTable(ctx context.Context, k *Key, from manifest.OperatorRecord, mayBeRelayed bool) error {
-	calling, cancel := context.WithTimeout(ctx, p.Caller.Timeout)
-	defer cancel()
-	conn, _, err := p.Caller.Call(calling, from)
-	if err == nil && !mayBeRelayed && ceremony.IsRelayed(conn) {
-		err = cmp.Or(conn.Close(), errors.New("it answers only through forwarders"))
-	}
-	if err == nil {
-		size := int64(k.Certificate.Charter.Layout.Leaves) * txmss.EntrySize
-		err = ceremony.FetchTable(ctx, conn, &k.Certificate, k.TablePath(p.Dir), func(have int64) {
-			p.Progress("copying a table from "+from.Name+", in MB", int(have/1e6), int(size/1e6))
-		})
-	}
+	size := int64(k.Certificate.Charter.Layout.Leaves) * txmss.EntrySize
+	fetch := ceremony.Fetch{Certificate: &k.Certificate, Path: k.TablePath(p.Dir), Uplink: new(background.Uplink), Progress: func(have int64) {
+		p.Progress("copying a table from "+from.Name+", in MB", int(have/1e6), int(size/1e6))
+	}}
+	err := fetch.From(ctx, func() (*keyapi.Conn, error) {
+		calling, cancel := context.WithTimeout(ctx, p.Caller.Timeout)
+		defer cancel()
+		conn, _, err := p.Caller.Call(calling, from)
+		if err == nil && !mayBeRelayed && ceremony.IsRelayed(conn) {
+			err = cmp.Or(conn.Close(), errors.New("it answers only through forwarders"))
+		}
+		return conn, err
+	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", from.Name, err)
 	}

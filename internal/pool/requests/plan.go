@@ -80,6 +80,7 @@ type planning struct {
 	now  *upgrade // of the chain as it is
 	then *upgrade // once each of our keys is registered as it should be
 	load map[cluster.OperatorID]int
+	pace pace
 }
 
 // holder is whose some stake is. Only one holder's validators are consolidated.
@@ -100,7 +101,10 @@ func (c *Chain) customersFromFork(s *Stake) string {
 
 // Plan packs the validators of each holder into as few targets as the cap allows.
 func (c *Chain) Plan(capEther uint16) *Plan {
-	p := &planning{Plan{CapEther: capEther}, c.upgrade(capEther), c.withKeysRegistered(capEther).upgrade(capEther), map[cluster.OperatorID]int{}}
+	p := &planning{
+		Plan: Plan{CapEther: capEther}, now: c.upgrade(capEther), then: c.withKeysRegistered(capEther).upgrade(capEther),
+		load: map[cluster.OperatorID]int{},
+	}
 	var holders []holder
 	byHolder, counted := map[holder][]*Stake{}, map[duty.ValidatorIndex]bool{}
 	for i := range c.Registrations {
@@ -132,6 +136,7 @@ func (c *Chain) Plan(capEther uint16) *Plan {
 			}
 		}
 	}
+	p.pace = c.Speeds.pace(byHolder, capEther)
 	for _, h := range holders {
 		// The favourites spread the keys over the operators, but small ones can leave no room for a large source.
 		stakes := byHolder[h]
@@ -248,27 +253,21 @@ func (p *planning) keep(stakes []*Stake) (targets []*Target, free []*Stake) {
 	return targets, free
 }
 
-// favourites returns as many validators as a holder's stake needs keys, spread evenly over the operators. It does not
+// favourites returns as many validators as a holder's stake needs keys, on fast operators and spread over them. It does not
 // look at which have keys already, so the choice stands while their ceremonies run.
 func (p *planning) favourites(stakes []*Stake) (chosen []*Stake) {
 	var gwei uint64
 	for _, s := range stakes {
 		gwei += s.weight()
 	}
-	cost := func(s *Stake) (squares int) {
-		for _, id := range s.Members {
-			squares += p.load[id] * p.load[id]
-		}
-		return squares
-	}
 	able := slices.DeleteFunc(slices.Clone(stakes), func(s *Stake) bool { return !p.canBeTarget(s) })
 	if whole := slices.DeleteFunc(slices.Clone(able), (*Stake).isStuck); len(whole) > 0 {
 		able = whole
 	}
 	for len(able) > 0 && uint64(len(chosen))*uint64(p.CapEther)*deposit.GweiPerEther < gwei {
-		best, least := 0, cost(able[0])
-		for i := 1; i < min(len(able), mostCompared) && least > 0; i++ {
-			if c := cost(able[i]); c < least {
+		best, least := 0, p.burdenOf(able[0])
+		for i := 1; i < min(len(able), mostCompared) && least != (burden{}); i++ {
+			if c := p.burdenOf(able[i]); c.isLess(least) {
 				best, least = i, c
 			}
 		}

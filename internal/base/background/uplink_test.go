@@ -1,0 +1,109 @@
+package background
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/uplink"
+)
+
+// over returns the two ends of a connection. The first writes through a line, and the second has a gigabit.
+func over(t *testing.T, line *uplink.Uplink) (near, far net.Conn) {
+	a, b := net.Pipe()
+	near, far = line.Carry(a), (&uplink.Uplink{Mbit: 1000, Delay: line.Delay}).Carry(b)
+	t.Cleanup(func() {
+		_, _ = near.Close(), far.Close()
+		time.Sleep(time.Minute)
+	})
+	return near, far
+}
+
+// The connections take turns to rest, as a meeting's do while they wait for each other's messages.
+func TestConnectionsThatRestByTurnsStillFillTheirUplink(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const turn = 500 * time.Millisecond
+		line, shared, began := &uplink.Uplink{Mbit: 20, Delay: 50 * time.Millisecond}, new(Uplink), time.Now()
+		for i := range 3 {
+			near, far := over(t, line)
+			sender, receiver := shared.NewConn(near, 1), NewConn(far, 1)
+			go func() { _, _ = io.Copy(io.Discard, receiver.Stream(0)) }()
+			go func() {
+				for zeros, err := make([]byte, 64<<10), error(nil); err == nil; _, err = sender.Stream(0).Write(zeros) {
+					if int(time.Since(began)/turn)%3 == i {
+						time.Sleep(turn - time.Since(began)%turn)
+					}
+				}
+			}()
+		}
+		time.Sleep(10 * time.Second)
+		before, samples := line.Sent(), line.Watch()
+		time.Sleep(10 * time.Second)
+		queue, used := samples(), float64(line.Sent()-before)*8/10/1e6/line.Mbit
+		if longest := queue[len(queue)-1]; used < 0.89 || longest > QueueTarget { // headers take 8.5%
+			t.Errorf("%.1f%% of the uplink carries our bytes, and a vote waits up to %v", 100*used, longest)
+		}
+	})
+}
+
+type counter struct{ atomic.Int64 }
+
+func (c *counter) Write(b []byte) (int, error) { c.Add(int64(len(b))); return len(b), nil }
+
+func TestACapHoldsForAllConnectionsEachWayAndChangesAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"out", "in"} {
+		synctest.Test(t, func(t *testing.T) {
+			line, ends := &uplink.Uplink{Mbit: 100, Delay: 10 * time.Millisecond}, map[string]*Uplink{"out": {}, "in": {}}
+			var arrived counter
+			ends[way].SetCap(4)
+			for range 2 {
+				near, far := over(t, line)
+				sender, receiver := ends["out"].NewConn(near, 1), ends["in"].NewConn(far, 1)
+				go func() { _, _ = io.Copy(&arrived, receiver.Download(0)) }()
+				go func() {
+					for zeros, err := make([]byte, 64<<10), error(nil); err == nil; {
+						_, err = sender.Stream(0).Write(zeros)
+					}
+				}()
+			}
+			for _, mbit := range []uint32{4, 16, 2} {
+				ends[way].SetCap(mbit)
+				time.Sleep(2 * time.Second)
+				before := arrived.Load()
+				time.Sleep(5 * time.Second)
+				if got := float64(arrived.Load()-before) * 8 / 5 / 1e6; got > float64(mbit) || got < 0.8*float64(mbit) {
+					t.Errorf("%s: %.1f Mbit/s under a cap of %d", way, got, mbit)
+				}
+			}
+		})
+	}
+}
+
+func TestAProbeFindsTheUplinksRateAndTheRoundTrip(t *testing.T) {
+	for _, line := range []*uplink.Uplink{
+		{Mbit: 5, Delay: 100 * time.Millisecond}, {Mbit: 20, Delay: 50 * time.Millisecond}, {Mbit: 100, Delay: 10 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprint(line.Mbit), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				var conns []net.Conn
+				for range 3 {
+					near, far := over(t, line)
+					conns = append(conns, near)
+					go new(Uplink).Swallow(far)
+				}
+				perSecond, trip, err := new(Uplink).Measure(t.Context(), conns)
+				if used := perSecond * 8 / 1e6 / line.Mbit; err != nil || math.Abs(used-0.9) > 0.05 || trip < 2*line.Delay || trip > 3*line.Delay {
+					t.Errorf("%.0f%% of the line, and a round trip of %v: %v", 100*used, trip, err)
+				}
+			})
+		})
+	}
+}
