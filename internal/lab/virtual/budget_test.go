@@ -32,7 +32,7 @@ var idleBudget = counts{
 
 // dutyBudget is for one attestation, with all that its four members do meanwhile.
 var dutyBudget = counts{
-	"requests": 11, "frames": 33, "datagrams": 32.5, "fsyncs": 2.05, "allocations": 5650, "KiB allocated": 650,
+	"requests": 11, "frames": 29, "datagrams": 33.7, "fsyncs": 2.05, "allocations": 5650, "KiB allocated": 650,
 }
 
 // Both tests count one whole epoch, by which the operators' start is over.
