@@ -104,7 +104,11 @@ func (s *simulation) payloadVoteIsLate(d duty.Duty) bool {
 		data := s.world.View(id, start+milliseconds(times.PayloadDeadline)-maxSkew).PayloadAttestation(d.Slot)
 		return data == nil || !data.PayloadPresent
 	}
-	return s.now > start+milliseconds(times.PayloadAttestationDeadline) && !slices.ContainsFunc(s.membersFor(d), lacksPayload)
+	members := s.membersFor(d)
+	if members == nil { // a handover begins later in this slot, and nothing is known of it yet
+		members = s.plan.Committees[d.Validator]
+	}
+	return s.now > start+milliseconds(times.PayloadAttestationDeadline) && !slices.ContainsFunc(members, lacksPayload)
 }
 
 // owesPreferences reports whether a duty is a proposal under Gloas, which was known throughout the slot before.

@@ -278,6 +278,9 @@ func TestSeedsThatEachShowedOneFault(t *testing.T) {
 		// Two nodes lag, and one is frozen. The laggards once waited for votes that only one member could cast first.
 		"laggards whose block has failed vote for a parent that they lack": 14_000_000_443,
 
+		// A payload never comes, in the slot of a handover. The judge once looked at no member's node, and called the vote late.
+		"a vote on an absent payload is in time just before a handover": 9_000_001_317,
+
 		// A member's clock steps back while it waits for the payload's deadline by its node's clock.
 		"a clock's step leaves no payload vote asleep": 9_000_002_009,
 
