@@ -54,9 +54,9 @@ Run 1 is the stall, from slot c into c + 1, beside a dead member. In run 2 the p
 | A share of each lane's leaves lies outside every note, for such duties | It moves the loss to lanes with few unused leaves, and a stall then costs that share. The lab's lanes are just wide enough, so there it would lose both kinds of block |
 | Promise only beside an absent member | A healthy committee would lose nothing. But a liar that only withholds its word is not absent, and nor is anybody when two members stall at once |
 | No note | A stall beside a dead member costs 128 slots of blocks on average |
-| **Keep the rule, and excuse that block** | Taken. It costs a block or two for each redraw. Since Fulu, proposers are fixed an epoch ahead, so that takes a reorg of over an epoch, which costs far more in votes |
+| **Keep the rule** | Taken. It costs a block or two for each redraw. Since Fulu, proposers are fixed an epoch ahead, so that takes a reorg of over an epoch, which costs far more in votes |
 
-The audit excuses a block under Izar only if a reshuffle came in its slot or the two before, as it does for preferences. The block still counts as possible.
+The audit still reports such a block as missed. It is [M2320](../bugs/M2320.md).
 
 ## Checks
 

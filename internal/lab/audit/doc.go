@@ -10,7 +10,6 @@
 //     `clock`, a member recovers until 2f + 1 healthy others have had a slot to answer it, or until the source has moved
 //     on.
 //   - It is an attestation after a `reshuffle`, in the same epoch.
-//   - It is a proposal under Izar, and a `reshuffle` came in its slot or the two before.
 //   - It is a proposal of over 256 KiB with its blobs, and between the slot's start and its deadline a member lies with
 //     `withhold`, `stall`, `equivocate` or `mixed`.
 //

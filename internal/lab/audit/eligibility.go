@@ -48,8 +48,7 @@ func (t *Timeline) classifyBy(d record.Duty, members []uint32, conditions []cond
 		return Class{Possible: true, Excuse: StillRecovering}
 	case d.Kind == record.Attestation && t.countUnable(members, conditions, d.Slot) > f:
 		return Class{Possible: true, Excuse: NodesBehind}
-	case d.Kind == record.Attestation && t.followsReshuffle(d.Slot),
-		d.Kind == record.Proposal && t.cluster.Network().UnderIzar(d.Slot) && t.isJustRedrawn(d.Slot):
+	case d.Kind == record.Attestation && t.followsReshuffle(d.Slot):
 		return Class{Possible: true, Excuse: Reshuffled}
 	case d.Kind == record.Proposal && t.mayBeWithheld(members, d.Slot):
 		return Class{Possible: true, Excuse: Withheld}
@@ -72,13 +71,6 @@ func (t *Timeline) followsReshuffle(s duty.Slot) bool {
 	from, to := t.cluster.StartMS(t.chain.FirstSlot(t.chain.EpochOf(s))), t.cluster.StartMS(s)
 	return slices.ContainsFunc(t.faults[theChain], func(f scenario.Fault) bool {
 		return f.Do == scenario.Reshuffle && from <= f.FromMS && f.FromMS < to
-	})
-}
-
-// isJustRedrawn reports whether a slot's proposer was drawn so late that a node may first name it in the slot before, or later.
-func (t *Timeline) isJustRedrawn(s duty.Slot) bool {
-	return slices.ContainsFunc(t.faults[theChain], func(f scenario.Fault) bool {
-		return f.Do == scenario.Reshuffle && t.cluster.StartMS(s-2) <= f.FromMS && f.FromMS <= t.cluster.DueMS(s)
 	})
 }
 

@@ -117,8 +117,11 @@ func (r *run) ableBefore(v *validator, s duty.Slot) bool {
 		return false
 	}
 	owing := cmp.Or(r.generationIn(v, s-1), r.generationIn(v, s))
+	redrawn := slices.ContainsFunc(r.faults[theChain], func(f scenario.Fault) bool {
+		return f.Do == scenario.Reshuffle && r.cluster.StartMS(s-2) <= f.FromMS && f.FromMS <= r.cluster.DueMS(s)
+	})
 	conditions := r.forLanes(v.Index, owing.Operators, r.conditions(owing.Operators, s-1), s-1)
-	return !r.isJustRedrawn(s) && troubled(conditions) <= tolerance(owing.Operators)
+	return !redrawn && troubled(conditions) <= tolerance(owing.Operators)
 }
 
 func (r *run) judgePreferences(sofar *tally, v *validator, s duty.Slot, eligible, stressed bool) {

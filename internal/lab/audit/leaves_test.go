@@ -163,12 +163,3 @@ func TestStakeThatIzarExitsIsAFinding(t *testing.T) {
 		}
 	}
 }
-
-func TestUnderIzarAReshuffleExcusesOnlyTheBlocksThatAPromiseMayCover(t *testing.T) {
-	r, v := izarRun(t, scenario.Fault{Do: scenario.Reshuffle, FromMS: 45_000, ToMS: 45_000})
-	for slot, eligible := range map[duty.Slot]bool{3: true, 5: false, 6: false, 7: true} {
-		if got := r.Classify(record.Duty{Kind: record.Proposal, Slot: slot}, v.Operators); got.Eligible != eligible || !got.Possible {
-			t.Errorf("the proposal of slot %d is %+v", slot, got)
-		}
-	}
-}

@@ -64,7 +64,7 @@ const (
 	TooManyFaulty   Cause = "More than f members were faulty"
 	StillRecovering Cause = "It was possible, but more than f members were faulty or still recovering"
 	NodesBehind     Cause = "It was possible, but more than f members were faulty, recovering or behind"
-	Reshuffled      Cause = "It was possible, but the epoch's duties had been drawn again"
+	Reshuffled      Cause = "It was possible, but the epoch's attesters had been drawn again"
 	Withheld        Cause = "It was possible, but a Byzantine member could keep the large block back"
 	Incomplete      Cause = "The block came without its blobs or payload, or with an invalid bid"
 	Late            Cause = "The signature reached the chain after the deadline"

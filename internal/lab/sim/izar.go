@@ -108,6 +108,12 @@ func (s *simulation) hasLanes(v duty.ValidatorIndex, members []uint32, slot duty
 	return !s.network.UnderIzar(slot) || s.timeline().Classify(block, members).Excuse != audit.StillRecovering
 }
 
+// isRedrawnUnderAPromise reports whether a node may first name a block under Izar in the slot before it, or later.
+// The members have then promised that slot (journal/bugs/M2320.md).
+func (s *simulation) isRedrawnUnderAPromise(d duty.Duty) bool {
+	return d.Kind == duty.KindProposal && s.network.UnderIzar(d.Slot) && s.reshuffledSince(d.Slot-2, d.Slot)
+}
+
 // isValid reports whether the chain takes a signature, by the scheme of its duty's slot.
 func (s *simulation) isValid(v *cluster.Validator, done duty.Signed) bool {
 	if !s.network.UnderIzar(done.Duty.Slot) {

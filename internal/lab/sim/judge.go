@@ -246,6 +246,10 @@ func (s *simulation) judgeDuty(timeline *audit.Timeline, d duty.Duty) {
 		s.counts.Faults.add("block that liars and laggards could lock", 1)
 		return
 	}
+	if !landed && s.isRedrawnUnderAPromise(d) {
+		s.counts.Faults.add("block that was redrawn under a promise", 1)
+		return
+	}
 	// The audit excuses a large block beside a liar, for the sake of thin uplinks. These links have no limit.
 	if !s.require(d, func([]uint32, duty.Slot) bool { return class.Eligible || class.Excuse == audit.Withheld }) {
 		return

@@ -3,6 +3,7 @@ package virtual_test
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -19,4 +20,14 @@ func TestUnderIzarAStallBesideADeadMemberCostsOnlyItsOwnSlots(t *testing.T) {
 			n.T.Errorf("its last start was in slot %d", start)
 		}
 	})
+}
+
+func TestUnderIzarABlockLandsWhoseProposerIsDrawnInTheSlotBefore(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M2320", `\d of \d blocks landed`)
+	const scenario = "{validators: 8, slots: 7, gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0, proposal_share: 1, events: [{at: 3.9, do: reshuffle}]}"
+	result := virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, nil)
+	if r := result.Report; r.LandedProposals < r.Proposals {
+		t.Errorf("%d of %d blocks landed", r.LandedProposals, r.Proposals)
+	}
 }
