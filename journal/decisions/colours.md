@@ -33,6 +33,7 @@ Colours cost nothing in safety. Cells weaken the main promise, so they were not 
 
 Only the last was built. The others fail on a spare, which needs no measurement.
 The search starts from the turn of admission, so it has only to move the replacements. A test replaces half of a pool's operators, at 1 to 40 seats each and with committees of 4, 7 and 13, and finds four waves after each step.
+The search can miss where operators have few seats, all in committees of 7: [one drawn pool of 53](../evidence/vault-tpm-and-fellows-test.md) got five waves.
 
 | Finding the colours, once for each plan | 600 operators | 2,000 operators, 400,000 validators |
 |---|---|---|
