@@ -29,6 +29,7 @@ Nothing was slashed, and no share or stake was lost.
 | `MillerProduct` beside blst, on a processor with IFMA: 200 drawn products, with equal and negated points and keys at the edges; a wrong message at each of 41 places | The same values and verdicts. No point at infinity reaches it |
 | `FuzzHandedBlock`, 100,000 inputs | No panic, and bounded memory |
 | `outside_doctor.py`: ten bad lists, such as another address, an outside target, a typing error and another customer | Each was refused, with nothing written. A good one was consolidated, and a repeat wrote nothing |
+| `outside_doctor.py izar`: three outside sources and one of another address | The plan left that one out. No exit of the target was written or sent, and it crossed with 160 ETH |
 | `splitkey doctor` through a proxy, under Fulu and Heze | It sent nothing signed. Its one post of a block is the old probe of zeros, for the proxy's limit |
 | `turnover_test.go.txt`: 53 pools of 16 to 200 operators, with twice as many replacements | No wave ever stopped a committee |
 
@@ -37,5 +38,4 @@ Nothing was slashed, and no share or stake was lost.
 - The table of seats: no loop over `Scan` keeps a pointer into a row, and no pattern holds a share. No memory was dumped.
 - A cut copy may have a pool's mark that is newer than a key's form. The mark only holds back policies, or repeats the log's vouch. A key's limits lie with its shares.
 - The migration's kept votes. They lie in one folder, so another folder of the same store has not seen them.
-- `--outside` for Izar, which only its authors' test has run.
 - A kill between a late write and the next read, which only the keeper's tests have.

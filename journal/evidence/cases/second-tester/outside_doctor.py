@@ -1,15 +1,33 @@
 #!/usr/bin/env python3
 """Other pools' validators stand for another program's. They are consolidated with --outside, from good lists and bad ones.
-Then `splitkey doctor` rehearses through a proxy that prints each kind of request. Arguments go to `devnet chain`."""
+Then `splitkey doctor` rehearses through a proxy that prints each kind of request. Arguments go to `devnet chain`.
+With the argument `izar` they cross that fork instead."""
 import os, sys; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/../fixes-backups")
 from lib import *
 import http.server, threading, urllib.error
 OTHER = "0x" + "77" * 20
 
+def cross(net, same, strange):
+    izar = lambda *args: net.pool("izar", *args, show=True)
+    if izar("plan", "--outside", same, "--outside", strange).returncode == 0: return "a stranger has a place"
+    izar("create", "--planned", "--leaves", 256, "--width", 1, "--outside", same, *G)
+    if izar("check", "--read-only").returncode == 0: return "the check passes with nothing registered"
+    net.send(izar("register"))
+    for n in FOUR: net.cli(n, "backup", n + ".backup", must=True)
+    need(within(40, lambda: net.pool("izar", "check", "--read-only").returncode == 0), izar("check", "--read-only").text)
+    target = net.pool_json("izar", "plan")["targets"][0]["pubkey"]
+    if 0 in (net.pool("request", "exit", target, show=True).returncode, net.pool("request", "exit", "--all", show=True).returncode,
+             net.pool("exit", target, "--yes", *G, show=True).returncode): return "the target may leave"
+    need(net.epoch() < net.izar, "too slow for the fork"); net.await_epoch(net.izar + 4)
+    ether = [(v["status"], int(v["balance"]) // 10**9) for v in map(net.account, range(6))]
+    say(ether)
+    return None if ("active_ongoing", 160) in ether else "the stake has not arrived"
+
 def script(net):
     ports = iter(range(29850, 29900))
     net.port = lambda: next(ports)
-    net.chain(0, *sys.argv[1:])
+    crosses = sys.argv[1:] == ["izar"]
+    net.chain(60) if crosses else net.chain(0, *sys.argv[1:])
     net.found(FOUR)
     ours = net.create(2)
     def other_pool(name, address, count):
@@ -23,6 +41,7 @@ def script(net):
         return path, ["0x" + d["pubkey"] for d in json.load(open(path))]
     same, sources = other_pool("same", ADDRESS, 3)
     strange, strangers = other_pool("strange", OTHER, 1)
+    if crosses: return cross(net, same, strange)
 
     seen = set()
     class Proxy(http.server.BaseHTTPRequestHandler):
