@@ -1,6 +1,7 @@
 package slashing
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,7 +52,8 @@ func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss
 	if err != nil {
 		return nil, err
 	}
-	mayTake := g.mayTakeLeaf(v, s, kind)
+	barred := g.checkNotes(v, s, kind)
+	mayTake := barred == nil
 	for _, leaf := range timely {
 		if use, used := g.store.leaves.find(v.Izar, leaf); !used && mayTake {
 			free = append(free, leaf)
@@ -61,11 +63,8 @@ func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss
 			free = []uint32{leaf}
 		}
 	}
-	if len(free) == 0 && !mayTake {
-		return nil, ErrClosed
-	}
 	if len(free) == 0 {
-		return nil, ErrNoLeaf
+		return nil, cmp.Or(barred, ErrNoLeaf)
 	}
 	return free[:min(len(free), MostLeaves)], nil
 }
@@ -109,8 +108,8 @@ func (g *Guard) RecordUse(v *cluster.Validator, s duty.Slot, kind duty.Kind, use
 		return ErrLeafUsed
 	}
 	if !used {
-		if !g.mayTakeLeaf(v, s, kind) {
-			return ErrClosed
+		if err := g.checkNotes(v, s, kind); err != nil {
+			return err
 		}
 		g.notes.spend(v.Izar, s, kind)
 		// An attestation needs no second fsync. Its durable record is the low watermark, which refuses the whole epoch.

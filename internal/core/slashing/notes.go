@@ -1,6 +1,7 @@
 package slashing
 
 import (
+	"errors"
 	"maps"
 
 	"github.com/splitkey/splitkey/internal/base/txmss"
@@ -144,17 +145,22 @@ func (n *notes) find(key *cluster.IzarKey, s duty.Slot, kind duty.Kind) (progres
 	return note.promise, note.bookings[laneID{key.Key, kind}]
 }
 
-// mayTakeLeaf reports whether no note forbids a new use in a lane.
-func (g *Guard) mayTakeLeaf(v *cluster.Validator, s duty.Slot, kind duty.Kind) bool {
+// ErrPromised says that our own note forbids a use.
+var ErrPromised = errors.New("it was named too late, as after a reorg: we had promised to use no further leaf in its slot")
+
+// checkNotes returns why a note forbids a new use in a lane.
+func (g *Guard) checkNotes(v *cluster.Validator, s duty.Slot, kind duty.Kind) error {
 	if _, hasLane := lanes[kind]; !hasLane {
-		return true
+		return nil
 	}
 	promise, b := g.notes.find(v.Izar, s, kind)
 	if promise != unbound && (b == nil || b.spent) {
-		return false
+		return ErrPromised
 	}
-	first := g.firstOpenFor(v.Operators)
-	return first == 0 || s >= first+noteReach-1 || b != nil && b.progress == firm
+	if first := g.firstOpenFor(v.Operators); first == 0 || s >= first+noteReach-1 || b != nil && b.progress == firm {
+		return nil
+	}
+	return ErrClosed
 }
 
 func (n *notes) spend(key *cluster.IzarKey, s duty.Slot, kind duty.Kind) {

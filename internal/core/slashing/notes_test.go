@@ -87,7 +87,7 @@ func TestAPromiseCountsOnlyOnceItsSlotIsConfirmed(t *testing.T) {
 	r.passes(82, 84)
 	r.guard.OpenSlot(85)
 	r.books(86)
-	r.sign(slashing.ErrClosed, r.at(21, 1, propose(0, 86, 1)))
+	r.sign(slashing.ErrPromised, r.at(21, 1, propose(0, 86, 1)))
 	r.stallsInto(86)
 	r.expectLeaves(false, false)
 }
@@ -98,7 +98,7 @@ func TestADutyThatIsFirstNamedUnderAPromiseIsLost(t *testing.T) {
 	r.books(85)
 	r.books(86)
 	r.offers(propose(0, 85, 1))
-	r.sign(slashing.ErrClosed, r.at(21, 1, propose(0, 85, 1)))
+	r.sign(slashing.ErrPromised, r.at(21, 1, propose(0, 85, 1)))
 	r.passes(85, 86)
 	r.sign(nil, r.at(21, 1, propose(0, 86, 1)))
 }
