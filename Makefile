@@ -163,7 +163,7 @@ soak: build ## the quick tests on a new seed, and the deterministic simulation o
 
 model: spin-models go-models ## check the rules of the rounds, of recovery and of the pool exhaustively; needs Spin
 
-deep-blocks: ## the search of model/blocks with three rounds: some minutes of one core, and 2 GB
+deep-blocks: ## the search of model/blocks with three rounds: 48 million states
 	@$(long)
 
 deep-marks: ## the longer searches of model/marks: two minutes of one core

@@ -25,13 +25,15 @@ Only the leader sends its envelope, where every member sent its own large body.
 
 ## Measured
 
-`go run ./bench/grey -seed 2 one-faulty far`, in virtual time. "Before" is seed 1, with the [first three changes](grey-blocks.md) of the timer, the parents and the node's status at most. Nothing was tuned on either seed.
+`go run ./bench/grey -seed 2 one-faulty far`, in virtual time. "Before" is seed 1, with the [first three changes](grey-blocks.md) of the timer, the parents and the node's status at most. Nothing was tuned on these seeds.
 
-| Suite | Before | Now | Within 2 s, now |
-|---|---|---|---|
-| one faulty member, of 38 kinds | 2,127 of 2,128 | 2,128 | 2,125 |
-| far, with bids | 279 of 280 | 280 | 243 |
-| far, self-built | 269 of 280 | 280 | 254 |
+| Suite | Before | Seed 2 | Within 2 s | Seed 3, with all changes of the timer | Within 2 s |
+|---|---|---|---|---|---|
+| one faulty member, of 38 kinds | 2,127 of 2,128 | 2,128 | 2,125 | 2,128 | 2,128 |
+| far, with bids | 279 of 280 | 280 | 243 | 279 | 239 |
+| far, self-built | 269 of 280 | 280 | 254 | 280 | 254 |
+
+The one loss was a run's first slot, beside two members that withhold. It was not traced.
 
 ## What it costs
 
