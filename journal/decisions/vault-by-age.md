@@ -13,7 +13,7 @@
 | Never compact | The file grows by some 16 KiB with each save, for ever |
 | **Version 2, rewritten as many changes, by age** | Chosen. No byte of the format changes, nor any step of a save |
 
-We had taken for granted that the fix needs a new version. But a vault of version 2 is a chain of changes that open by themselves, its mark already names the last, and a salvage already stops at a cut. Only the writer had to change.
+We had taken for granted that the fix needs a new version. But a vault of version 2 is a chain of changes that open by themselves, its mark already names the last, and a salvage already stops at a cut. Only the writer had to change. Nor do [flat seats](flat-seats.md) need a format of their own.
 
 ## The rule
 
@@ -43,7 +43,7 @@ v0.3.1's code opened the files of 40 such lives as tidy, with the same contents,
 
 ## Costs, and what is not covered
 
-- A rewrite reads and decodes the old file. It costs no duty: duties never wait for the vault.
+- A rewrite reads and decodes the old file, in 31 µs a seat. It costs no duty: duties never wait for the vault.
 - A vault may stay at twice the size that it needs, until validators leave or are reshared again. The next rewrite comes at three times that.
 - A cut backup of over 504 validators is now restored in part, with a warning. It used to be refused.
 - If the old file is damaged or gone, what lay past the damage is written by key. A copy that was sized before both the damage and some later growth may then lack shares.
