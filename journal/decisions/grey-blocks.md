@@ -31,6 +31,7 @@ Our faults killed, cut off or lied. A stress of `3fefb753` made machines slow or
 
 These are whole operators in virtual time on three continents, with builders and a block of ours in every slot. `internal/lab/virtual/greyblocks_test.go` has short forms.
 With real processes, one run each and before the last four changes: the slow uplink landed 20 of 20, both lagging cases 20 of 20, and slow nodes 19 of 20. That one loss was the run's first slot, which had no early reveal.
+A second run with all changes landed 20 of 20 over the slow uplink, and through slow nodes.
 
 The study let a slot's first word serve the signature. We keep asking, so a node that answers at all still stops its member within an eighth of a slot and a request's time.
 

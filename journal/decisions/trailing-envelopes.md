@@ -44,6 +44,7 @@ That cost 1 payload of those 280, and 0.03% of the income. Members pass such a l
 
 Their members vote only for a whole body, or after f + 1 others, and give a large block long turns. A few new members with short turns would leave them without a quorum.
 So envelopes trail only where 2f other members have announced this release. An earlier member's partial does not count among the f + 1, since it waits for nothing.
+On real processes, with one and with two members of `3fefb753` among four and a new member killed halfway, 12 of 12 blocks and envelopes landed in each run.
 
 The go-ahead, the last call for it, shortfalls and sending ahead now serve only blocks from before Gloas, such committees, and a block that is large without its envelope.
 The study's [patch](grey-blocks-after-gloas.patch) shows what can go once none of those is supported: 385 lines, net. It goes on the study's trial.
