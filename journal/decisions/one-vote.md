@@ -2,7 +2,7 @@
 
 **2027-01-10 · holds**
 
-**Result:** A committee needs no instance of QBFT while its members agree, and a peer gets one frame for all that it shares.
+**Result:** A committee needs no instance of QBFT while its members agree, and a peer gets one frame for all that it shares. **Every target is missed.** On small networks, a duty costs 0.75 to 1.04 times what it did in calm, 0.88 to 1.14 in storm, and 0.46 to 0.69 at a whale. The first form gained nothing in a full-size storm, and the last has not run there.
 
 ## The problem
 
@@ -46,7 +46,40 @@ Two blocks of one slot then lose the duty with no faulty member, and under Izar 
 
 ## Measured
 
-Only single runs so far.
+Real processes on four cores of a shared machine, `3fefb753` and then `00f89f2b`, on seeds 71, 72 and 73. The second has other people's work too, such as flat seats. A fixed job's time moved by up to a fifth between two runs of a pair, and other tests of ours shared the cores during the first calm and whale pairs.
+
+| | `3fefb753` | Now | Ratio | Target |
+|---|---|---|---|---|
+| An eighth of calm, 7 slots of 4 s: CPU a duty, ms | 6.3, 5.9, 5.4 | 6.6, 4.5, 4.1 | 1.04, 0.77, 0.75 | 0.7 |
+| An eighth of storm, 8 slots of 5 s: the same | 13.6, 14.9, 11.6 | 11.9, 13.1, 13.3 | 0.88, 0.88, 1.14 | 0.6 |
+| its stressed p50, ms | 274, 286, 249 | 250, 279, 283 | | 280 at full size |
+| its stressed p99, ms | 527, 590, 539 | 520, 540, 536 | | 540 at full size |
+| A whale of 24,000 validators and 40 operators, beside a liar: its ms a slot | 351, 603 | 243, 277 | 0.69, 0.46 | 0.33 |
+| 32,000 validators in 10 fixed committees: one operator's ms a slot | 138 | 117 | 0.85 | 0.5 |
+| Gloas with every duty, a DKG's keys and 30 uneven operators: CPU a duty, ms | 10.3 | 9.4 | 0.91 | |
+
+No run missed an eligible duty or had a wrong head.
+
+Each step by itself, in single runs with counters, for one operator and one slot of an eighth of calm:
+
+| | Ed25519 checks | Frames of votes | Times that a task advanced | CPU a duty from slot 2, ms | The fixed job, µs |
+|---|---|---|---|---|---|
+| Before | | | | 6.5 | 810 |
+| Ballots and shared frames | 12.3 | 48 | 120 | 5.1 | 692 |
+| A quorum's sightings unchecked | 6.2 | 53 | 125 | 5.1 | 728 |
+| Proofs unchecked too, and ballots at rest | 1.8 | 55 | 73 | 4.6 | 761 |
+
+The wait for a quorum costs 1.2 datagrams of a duty's 31. [convicts](convicts.md) has the whale's steps.
+
+| Whole scenarios in virtual time, one run each | Possible duties, all landed by both | Right heads at `3fefb753` | Now |
+|---|---|---|---|
+| late-halves | 672 | 440 | 440 |
+| far | 1,984 | 1,512 | 1,557 |
+| mainnet | 19,264 | 19,036 | **19,027** |
+
+We have not traced those nine heads. Two builds of ours differed by 12 in far.
+
+**A mixed fleet,** as real processes: five operators of `3fefb753`, six that were upgraded in slot 1, and one dead, with aggregates and sync duties. All 1,832 eligible duties landed, and all 1,817 eligible attestations had the right head.
 
 ## Wrong guesses, and holes in the first forms
 
@@ -58,4 +91,9 @@ Only single runs so far.
 
 ## What stands in the way
 
-The frames of an operator with many peers.
+In an eighth of storm, an operator's slot has 128 steps of the engine, some 100 frames, 10 Ed25519 checks, 3.4 batches of pairings, 8 fsyncs and 4.5 submissions, for 9.5 tasks. That was counted with the first form.
+A far committee can wait for none of these to batch, and checks its sightings. Each of its hops is a frame between each pair of members, and at full size no two committees share one. So what is left there is the cost of a frame and a waking, and the pairings, which are a sixth.
+
+At a whale of 1,170 seats a slot, 484 ms were left: 200 of BLS, 131 in the engine and the driver, 71 in links and wakings, and 33 of garbage. Its partials still take a frame for each committee, and its agenda is worked out anew at each of a slot's milestones.
+
+Not begun: the epoch's first slot, an epoch's selections in one batch, registrations, and a ballot for the payload's vote or for a late or empty slot.
