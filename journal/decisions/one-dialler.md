@@ -2,7 +2,7 @@
 
 **2027-01-10 · holds**
 
-**Result:** Behind a pipe of 1 Mbit/s, 3,000 links come up in 104 s, where they did not in 270. When 104 operators restart on five cores, every possible duty lands from the next slot on.
+**Result:** Behind a pipe of 1 Mbit/s, 3,000 links come up in 102 s, where they did not in 270. When 104 operators restart on five cores, every possible duty lands from the next slot on.
 
 This replaces the window of [redials](redials.md) and the pacer of [links-in-order](links-in-order.md). [standing-links](standing-links.md) has the two designs that would have needed fewer or cheaper links.
 
@@ -35,6 +35,14 @@ Three places decided when to dial: each peer's timer, the pacer and the window. 
 | that, and the spread | 97% | 1.2 |
 | one dialler, first form | 95.6% | 1.33 |
 
+As landed, with the product's time scale of 2 s:
+
+| | Measured | Target |
+|---|---|---|
+| 1 Mbit/s: all linked | 102 s, with 1.11 dials a link | 150 s |
+| 2 Mbit/s, two new seeds: up when first needed | 99.9% and 100% | 95% |
+| the same: dials a link | 1.17 and 1.18 | 1.5 |
+
 ## The design
 
 A peer says only that it lacks a link. The dialler holds one queue, in the order of need.
@@ -47,6 +55,7 @@ A peer says only that it lacks a link. The dialler holds one queue, in the order
 Stalling peers can hold the pace at what time gives, but not under it, and they hold up no first dial that is due.
 
 **Views and clocks** need no deadline of their own. Both are judged for each committee, and a plan that waits for them is written when they come. That is over a slot before the duty, whose list is known an epoch ahead.
+In virtual time, 22 operators restart in slot 29 and earn no credit. Half of their links are lacking as the next epoch begins, and every duty from slot 30 on lands.
 A request for reports goes to every member of a validator with no plan, so it must not count as a waiting frame: it would make every dial due as an epoch begins.
 
 **Forwarders.** A starting operator takes itself for hidden until two peers have called. Those calls now come later, so for 4 s it opens lines only for a dial that is due and gets no answer. With no callers it tests its port after 2 s.
