@@ -88,9 +88,25 @@ So **a start still takes about 0.06 ms for each founder**, or 0.13 s among 2,000
 
 ## tenfold.yaml, cut to five cores
 
-`bench/tenfold.sh 104` has each core's share of the operators and duties of 667 on 32 cores, but a quarter of their links. Other work shared the machine. Both runs exited 0.
+`bench/tenfold.sh 104` has each core's share of the operators and duties of 667 on 32 cores, but a quarter of their links. Other work shared the machine. All three runs exited 0.
 
 | Seed, and restart | Possible duties landed | Stressed p99, ms | Attestations of the slot after the restart |
 |---|---|---|---|
 | 11, in slot 20 of 32 | all 9,009 | 776 | 325 of 325 |
 | 12, in slot 29 of 40 | all 11,590 | 674 | 322 of 324 |
+| 13, in slot 20 of 32, with the later fixes | all 8,954 | **1,191**, over the target of 1,000 | 325 of 325 |
+
+In the third run, these slots had a p99 over 900 ms: slot 26: 1808; slot 27: 1169; slot 28: 1016; slot 29: 954; slot 30: 1049. Other work of ours ran on its cores at its beginning.
+
+At 3fefb753, 667 operators on 32 cores landed 99.73%, with 2,179 ms and 3% of that slot. That size was not run with this dialler, and these runs have no control.
+
+## NAT, and a region's return
+
+`scenarios/bench/nat-returns.yaml` has 42 operators, a third of them behind NAT. Four runs shared five cores.
+
+| Attestations landed, of 1,176 | Seed 31 | Seed 32 |
+|---|---|---|
+| 3fefb753 | 1,100 | 1,121 |
+| now | 1,098 | 1,121 |
+
+Every possible duty landed in each. The two that differ are of the slot after the region's return, 1.2 s after it. Four operators said that they had started in that slot, and none did at 3fefb753. We did not find out whether the machine or the start was slower.
