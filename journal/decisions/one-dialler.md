@@ -96,7 +96,7 @@ So **a start still takes about 0.06 ms for each founder**, or 0.13 s among 2,000
 | 12, in slot 29 of 40 | all 11,590 | 674 | 322 of 324 |
 | 13, in slot 20 of 32, with the later fixes | all 8,954 | **1,191**, over the target of 1,000 | 325 of 325 |
 
-In the third run, these slots had a p99 over 900 ms: slot 26: 1808; slot 27: 1169; slot 28: 1016; slot 29: 954; slot 30: 1049. Other work of ours ran on its cores at its beginning.
+In the third run, these slots had a p99 over 900 ms: slot 26: 1808; slot 27: 1169; slot 28: 1016; slot 29: 954; slot 30: 1049. The slot after the restart had 740. We did not trace it. All operators test their ports in just those slots, but so they did in the first run, whose worst there was 615. Other users of the machine may be the cause.
 
 At 3fefb753, 667 operators on 32 cores landed 99.73%, with 2,179 ms and 3% of that slot. That size was not run with this dialler, and these runs have no control.
 
