@@ -14,6 +14,7 @@
 | A plain client's, with the same lag | 1,000 ms | 62 of 64 |
 | A plain client's on a member's node | 40 ms | 64 of 64 |
 
+Two operators each counted 83 errors of their nodes, one of them on the node with no lag. None missed a duty or logged a warning of it, and we have not traced them.
 Those blocks are nearly empty. No real node has been handed a block of mainnet's size, or one under Gloas.
 
 ## Who checks the block
@@ -32,7 +33,8 @@ A fellow's questions cost our node one request a slot, and our uplink 1 MiB.
 ## When not to ask
 
 A node that imports slowly gains nothing, and a healthy one is often overtaken by a few milliseconds. One number, the patience, says how long after a sighting we ask. Success sets it to zero, a try in vain raises it, and it falls by a sixteenth in each slot that does not need it.
-A slow node is then asked for in 7 of 64 slots, and handed 3 blocks. The first form kept the patience when gossip had overtaken the answer, and asked in 53.
+The first form also asked at most three fellows, so three silent liars of different committees could shut the help off. And a node that was slow over a handed block lost our trust. A tester found both.
+A slow node is asked for in 7 of 64 slots, and handed 3 blocks. An early form kept the patience when gossip had overtaken the answer, and asked in 53.
 
 ## Limits
 
