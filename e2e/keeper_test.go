@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,7 +75,7 @@ func TestARestartOfAWholeCommitteeMissesASlotAtMost(t *testing.T) {
 			commands.Go(func() {
 				output, code := splitkey(t, "", "restart", "--dir", record.OperatorDir(r.dir, id))
 				if code != 0 || strings.Contains(output, "not proven") {
-					t.Errorf("splitkey restart, exit %d:\n%s", code, output)
+					t.Errorf("splitkey restart, exit %d:\n%s\nThe operator's log:\n%s", code, output, r.logWithStacks(id))
 				}
 			})
 		}
@@ -86,6 +88,15 @@ func TestARestartOfAWholeCommitteeMissesASlotAtMost(t *testing.T) {
 	if report.Duties-report.Landed > 2*dutiesInASlot || report.Slashable > 0 || strings.Contains(r.output.String(), "FAILURE") {
 		t.Errorf("two restarts have cost more than two slots:\n%s", &r.output)
 	}
+}
+
+// logWithStacks ends an operator's worker, which first writes to its log where each goroutine stands.
+func (r *run) logWithStacks(id uint32) string {
+	text, _ := os.ReadFile(filepath.Join(record.OperatorDir(r.dir, id), operator.RunDir, keeper.PIDFile)) // it may have no worker
+	if pid, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil && syscall.Kill(pid, syscall.SIGQUIT) == nil {
+		time.Sleep(time.Second)
+	}
+	return r.log(id)
 }
 
 // workerOf returns the id of the process that runs an operator.

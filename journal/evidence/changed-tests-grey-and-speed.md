@@ -35,3 +35,8 @@ For the rest it went by the lists. Another model read the changes to the tests o
 ## The argument of M2300
 
 It holds under the rule that a member attests only to its own node's target: no target is named by 2f + 1 nodes, and no signature takes fewer members. The best share is then all but the slots in which the laggards lack the epoch's first block.
+
+## One failure that is not explained
+
+At 1f346a4a, `TestARestartOfAWholeCommitteeMissesASlotAtMost` failed once in a whole run of CI. One of eight `splitkey restart` got no answer from its worker in 10 s. Every duty landed, and no log was kept.
+The test then passed 42 of 42 runs, ten at a time on six cores. By reading we found no lock that the request could wait for so long. The test now has the worker print its goroutines if this comes again; nothing else in it has changed.
