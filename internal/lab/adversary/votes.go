@@ -36,11 +36,11 @@ func (a *adversary) sayFirstVote(l lies, at time.Time, p *plot, to []qbft.Member
 // bareFaced changes a first vote in some instances. It becomes a mark with no proof, whatever its value. Or its sighting
 // becomes false, which a member that waits for a quorum's sightings never checks.
 func (a *adversary) bareFaced(p *plot, l lies, vote *wire.FirstVote) {
-	if vote.Marked || !l.has(equivocate|withhold|wrongTarget) {
+	if vote.Marked || !l.has(equivocate|wrongTarget) {
 		return
 	}
 	way := a.gangRandom(p.id, "bare-faced").IntN(4)
-	if vote.Marked = way >= 2; way%2 == 1 && l.has(withhold) {
+	if vote.Marked = way >= 2; way%2 == 1 && l.has(wrongTarget) {
 		vote.Sightings = []qbft.Sighting{{Signer: p.self}}
 	}
 }

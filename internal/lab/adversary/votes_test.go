@@ -10,8 +10,8 @@ import (
 
 func TestTheLiarsAttackTheSharedFrameInVain(t *testing.T) {
 	for how, shows := range map[string]func(wire.FirstVote) bool{
-		"equivocate": func(v wire.FirstVote) bool { return v.Marked && len(v.Sightings) < 2 },
-		"withhold":   func(v wire.FirstVote) bool { return v.Sightings[0].Signature == [64]byte{} },
+		"equivocate":   func(v wire.FirstVote) bool { return v.Marked && len(v.Sightings) < 2 },
+		"wrong_target": func(v wire.FirstVote) bool { return v.Sightings[0].Signature == [64]byte{} },
 	} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
