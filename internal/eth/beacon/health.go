@@ -36,6 +36,7 @@ type health struct {
 	problem         error     // why the node is asked last; nil once the node has shown that it is in sync
 	head            duty.Slot // the node's head when it was last in sync
 	inSyncBefore    duty.Slot // the node was seen in sync in the slot before this one, and nothing has shown otherwise
+	answeredBefore  duty.Slot // the same by its last word, which no failed request takes back
 	syncingTo       duty.Slot // where the node was bound when it last said that it was syncing; 0 if it has said otherwise since
 	outOfSync       bool      // its last sync status said that it is syncing or optimistic
 	lacksRecipients bool      // it has failed on the last fee recipients that it was sent
@@ -99,12 +100,13 @@ func (n *node) markOvertaken() { n.update(func(h *health) { h.problem = errOvert
 func (h *health) note(reached, head duty.Slot, problem error) {
 	h.problem = problem
 	if problem != nil {
-		h.inSyncBefore = 0
+		h.inSyncBefore, h.answeredBefore = 0, 0
 		return
 	}
 	h.dissents = h.dissents && head == h.head
 	h.head = head
 	h.inSyncBefore = max(h.inSyncBefore, reached+1)
+	h.answeredBefore = reached + 1
 }
 
 // checkSync reads a node's clock and head, and returns an error unless it is in sync.

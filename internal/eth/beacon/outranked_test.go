@@ -3,12 +3,9 @@ package beacon
 import (
 	"errors"
 	"testing"
-
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 func TestAStuckSpareDoesNotOutrankANodeThatRefusesOnlyItsEvents(t *testing.T) {
-	known.Bug(t, "M1852", `node 1 answered`)
 	several(t, 2, func(r *rig) {
 		r.follow()
 		r.at(9.2, func() {})

@@ -20,9 +20,15 @@ const maxHeadAge = 3
 
 func (h health) hasRecentHead(present duty.Slot) bool { return h.head+maxHeadAge >= present }
 
+// stillAnswers reports whether the node has said, in this slot or the last, that it is in sync.
+func (h health) stillAnswers(present duty.Slot) bool {
+	return present > 0 && h.answeredBefore >= present && h.answeredBefore <= present+1
+}
+
 // ranked returns the nodes in the order in which they are asked. First come the healthy nodes, as they are listed.
-// Then come those that answer but have an old head or no execution client, by their heads.
-// Last come those that fail, or are at another fork.
+// Then come the ailing ones, by their heads: those with an old head or no execution client, and those that fail some
+// requests, such as the one for their events, and still say that they are in sync. Those lose a tie.
+// Last come the others that fail, and those at another fork.
 func (c *Client) ranked() []*node {
 	var present duty.Slot
 	chain := c.chain.Load()
@@ -35,14 +41,17 @@ func (c *Client) ranked() []*node {
 		seen := n.snapshot()
 		unheard := seen.inSyncBefore == 0
 		switch {
-		case seen.problem != nil, seen.admitted && len(nodes) > 1 && n.checkSameFork(chain, chain.EpochOf(present)) != nil:
+		case seen.problem != nil && !seen.stillAnswers(present),
+			(seen.admitted || seen.problem != nil) && len(nodes) > 1 && n.checkSameFork(chain, chain.EpochOf(present)) != nil:
 			merit[n] = -1
+		case seen.problem != nil:
+			merit[n] = 2 * int64(seen.head)
 		case seen.noExecution:
-			merit[n] = int64(seen.head)
+			merit[n] = 2*int64(seen.head) + 1
 		case unheard || seen.hasRecentHead(present):
 			merit[n] = math.MaxInt64
 		default:
-			merit[n] = int64(seen.head)
+			merit[n] = 2*int64(seen.head) + 1
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(merit[b], merit[a]) })
