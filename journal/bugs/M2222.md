@@ -1,13 +1,16 @@
 # M2222: a crash of the worker ends the reservation of its absence
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). No fix was attempted, for want of time.
+**Status.** Fixed.
 
 **Found by.** A [tester](../evidence/proofs-and-forks-test.md).
 
-**How it shows.** A member hears yes from `status --can-stop`, and may stop within 15 minutes. Its worker crashes, and the keeper starts another. Fourteen slots later a second member of four hears yes too. If both stop, their validators miss duties. Nothing slashable is signed.
+**How it showed.** A member heard yes from `status --can-stop`, and might stop within 15 minutes. Its worker crashed, and the keeper started another. Fourteen slots later a second member of four heard yes too.
 
-**Cause.** The reservation lives in the worker's memory, and a fellow takes a new link for the return from that absence.
+**Cause.** The reservation lived in the worker's memory, and a fellow takes a new link for the return from that absence.
 
-**Left to try.** Let the keeper hold the reservation's end for the next worker. An ordinary stop or `splitkey restart` must still clear it.
+**Fix.** Its end lies in `run/reservation` before the yes is given. A worker takes it over before it has any link. SIGTERM, `splitkey restart` and `--cancel-stop` remove the file.
+We had meant to let the keeper hold it. But the keeper's page changes only with its protocol, an old keeper outlives an upgrade, and a crash of the whole machine would still have lost it.
 
-**Test.** Expected to fail: `TestAReservationOutlastsACrashOfTheWorker`.
+**Cost.** An fsync for each yes. Whoever stops an operator by SIGKILL or by cutting its power keeps the reservation to its end. On a full disk the yes stands, since the stop may be meant to mend that disk, and a note says that a crash would end it.
+
+**Tests.** `TestAReservationOutlastsACrashOfTheWorker`, `TestWhatTheNextWorkerFindsOfAReservation` and `TestAReservationThatCannotBeSavedHoldsAndSaysSo`.

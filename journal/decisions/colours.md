@@ -73,7 +73,7 @@ Where every operator names a provider, the search finds the providers by itself.
 The study proposed a turn for each colour on the chain's clock. That makes an operator wait for up to three turns to mend a disk, and an operator of two pools has two colours. Since a yes now reserves the absence with the fellows, by the very committees that the waves come from, no operator needs to know its colour.
 A test has each wave ask at once: all hear yes, and whoever asks beside them leaves no committee short.
 
-Not covered: two forwarders of one operator behind NAT can be in one wave, and both hear yes (M2223).
+Not covered: two forwarders of one operator behind NAT can be in one wave, and both heard yes until [M2223](../bugs/M2223.md) was fixed.
 
 ## An upgrade under load
 

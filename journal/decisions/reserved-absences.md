@@ -26,7 +26,7 @@ Only the last was built.
 An operator raises its claim before it asks, and counts every claim that it hears of, granted or not. Of any members that hear yes, the last to raise its claim has heard of all the others. No clock, order or stored state enters that argument.
 A drawn number only breaks ties: an asker gives way to a lower one, and asks a higher one again until that has given way. Two can still both hear no, if the one that they gave way to loses to a third. They are told to ask again.
 
-- **The owner alone holds the claim.** A fellow that has restarted asks like any other. The claim ends with the process, which is the release on return. A worker that crashes between the yes and the stop thus loses it too.
+- **The owner alone holds the claim.** A fellow that has restarted asks like any other. The claim ends with the process, which is the release on return. A worker that crashed between the yes and the stop lost it too, so it now [lies in a file](../bugs/M2222.md) until the stop begins.
 - **It lasts 1 to 15 minutes.** It has only to last until the stop, since the fellows then see that the operator has gone.
 - **No answer is no yes.** A linked fellow that stays silent for 3 s counts as leaving.
 - **A GET sends nothing.** Anybody who reaches the status port could otherwise spend our budget of frames at every peer. It goes by the reservations that fellows have pushed to us. A reservation takes a POST with the folder's token.
@@ -44,5 +44,5 @@ Its own yes stays unknown to us, and our answer says so, with its name. The new 
 
 ## Left open
 
-Two forwarders that share no committee do not ask each other, so each can take the other for the spare. The claim would have to reach their guests through the forwarders' own protocol.
+Two forwarders that share no committee do not ask each other, so each could take the other for the spare. The claim now [reaches their guests](../bugs/M2223.md).
 A script that ran `status --can-stop` as a monitor now holds a reservation for good. Its fellows see its name, and the changelog says to add `--dry-run`.

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -75,6 +76,7 @@ type Node struct {
 	roster   roster
 	reach    reach
 	changed  chan struct{} // tells run to look at the roster again
+	pinging  sync.Mutex    // so that an older word does not overtake a newer
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -184,8 +186,13 @@ type Status struct {
 // Status returns a snapshot.
 func (n *Node) Status() Status {
 	s := Status{Relays: n.roster.live.Load().names, Lines: n.server.count(), Forwarded: n.server.forwarded.Load()}
-	s.Dependents, s.SoleRelays = n.dependents(), n.roster.soleForwarders()
-	s.HasSoleWay = len(n.tunnels.SoleRelays()) > 0
+	s.Dependents, s.SoleRelays = n.dependents(), map[[32]byte]Key{}
+	for pool, ways := range n.roster.forwardersByPool() {
+		if len(ways) == 1 {
+			s.SoleRelays[pool] = ways[0]
+		}
+	}
+	s.HasSoleWay = slices.ContainsFunc(n.tunnels.Ways(), func(ways []Key) bool { return len(ways) == 1 })
 	n.reach.mu.Lock()
 	defer n.reach.mu.Unlock()
 	s.Reach = n.reach.last

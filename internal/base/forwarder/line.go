@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,7 +26,8 @@ import (
 //     the way from it.
 //   - 3, 8, absent, present: a key (32) that has no line to the forwarder, or now has one.
 //   - 4, ping, which the forwarder echoes with no body: 1 if the caller is hidden, and has a tunnel with no other way or a
-//     pool with no other forwarder, and otherwise 0 (1).
+//     pool with no other forwarder, 2 if each other way may leave, and otherwise 0 (1). A caller that knows kind 13 adds
+//     the last number that it has heard in one, or 0 (8).
 //   - 5, call me: a nonce (16) and an address.
 //   - 6, callback, the only message of that call: the nonce (16).
 //   - 7, note: one `address book page` record.
@@ -37,6 +37,8 @@ import (
 //   - 11, room, before each echo of a ping or a mark: how much the caller may have under way (4).
 //   - 12, hold, to the forwarder: a key (32), and a number (2): the forwarder is to pass on from that key one of so many
 //     parts of 1 MiB a second.
+//   - 13, leaving, from the forwarder: the number of its claim to an absence, or 0 if it has none (8). The caller answers
+//     with a ping. It comes whenever the claim changes, and before the echo of a ping that has another number.
 //
 // A pool's forwarders are tried in the order of the SHA-256 of `splitkey relay rank`, the pool's id (32) and the operator's
 // key (32). Four are also tried in the order of their first admission, with the founders first, in the order above.
@@ -46,7 +48,7 @@ const (
 	kindAttach   byte = 1 // the caller's first message: its process (8)
 	kindPacket   byte = 2 // a party, and a tunnel's packet. The party is first the receiver, and then the sender
 	kindAbsent   byte = 3 // a key that has no line to this forwarder
-	kindPing     byte = 4 // a need (1). The forwarder echoes it, with no body
+	kindPing     byte = 4 // a need (1) and a claim (8). The forwarder echoes it, with no body
 	kindCallMe   byte = 5 // a nonce and an address, at which the forwarder is to call the sender
 	kindCallback byte = 6 // the only message of that call: the nonce
 	kindNote     byte = 7 // for Notes
@@ -58,6 +60,8 @@ const (
 	kindRoom          byte = 11 // how much the caller may have under way (4): see room.go
 
 	kindHold byte = 12 // a key, and of how many parts the forwarder is to pass on one (2): see downlink.go
+
+	kindLeaving byte = 13 // the forwarder's claim (8): see dependents.go
 )
 
 const (
@@ -88,11 +92,11 @@ const (
 	workPerSecond = 2 << 20
 	workBurst     = 16 << 20 // a block with all its blobs, for several members
 	messagePrice  = 256
-	notePrice     = 32 << 10 // a note may cost signature checks, and a long reply
+	notePrice     = 32 << 10 // a note may cost signature checks and a long reply, and a claim a look at each tunnel
 )
 
 func priceOf(kind byte, length int) int {
-	if kind == kindNote {
+	if kind == kindNote || kind == kindLeaving {
 		return max(length, notePrice)
 	}
 	return max(length, messagePrice)
@@ -155,7 +159,7 @@ type line struct {
 	pace   *rate.Limiter // at the caller's end
 	window *window
 
-	carries, canDoWithout atomic.Bool // at the forwarder's end: see dependents
+	reliance
 
 	*queues               // its mutex guards the fields below
 	place   *list.Element // among the waiting lines, while the queue has messages
@@ -177,13 +181,13 @@ func newLine(conn *tls.Conn, all *queues, ofKey *int) *line {
 	return &line{conn: conn, window: newWindow(), queues: all, ofKey: ofKey, held: debts{}, absent: map[Key]time.Time{}}
 }
 
-func (l *line) ping(needed need) {
+func (l *line) ping(word callerWord) {
 	l.mu.Lock()
 	if l.pingedAt.IsZero() {
 		l.pingedAt = time.Now()
 	}
 	l.mu.Unlock()
-	l.send(kindPing, []byte{byte(needed)})
+	l.send(kindPing, word.encode())
 }
 
 func (l *line) noteEcho() {

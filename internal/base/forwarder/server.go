@@ -39,6 +39,10 @@ type server struct {
 
 	mu     sync.Mutex
 	guests map[Key]*guest
+	claim  uint64 // the number of our claim to an absence, or 0
+	claims uint64 // how many we have raised
+
+	pinged chan struct{} // see AwaitGuests
 }
 
 // guest is all that we keep for one key. It outlasts the key's lines, so that a new line brings no new budget.
@@ -59,7 +63,7 @@ type attached struct {
 
 func newServer() *server {
 	work := rate.NewLimiter(allKeysFactor*workPerSecond, allKeysFactor*workBurst)
-	return &server{work: work, queues: new(queues), seed: maphash.MakeSeed(), guests: map[Key]*guest{}}
+	return &server{work: work, queues: new(queues), seed: maphash.MakeSeed(), guests: map[Key]*guest{}, pinged: make(chan struct{}, 1)}
 }
 
 // Welcomes implements p2p.Relays.
@@ -123,7 +127,7 @@ func (n *Node) Serve(conn *tls.Conn, identity ed25519.PublicKey) {
 				n.server.forward(l, caller, body)
 			}
 		case kindPing:
-			l.notePing(body)
+			n.server.notePing(l, body)
 			sayRoom()
 			l.sendAtOnce(kindPing)
 		case kindMark:

@@ -71,7 +71,8 @@ func withBuiltInForks(claim Claim) []duty.Fork {
 
 // chooseForks gives the chain the schedule of the first node with which we are in contact, beside the built-in one.
 // So a fallback's forks count only while every node before it is silent or refused, and a silent node's are forgotten.
-// A node that lacks a built-in fork is out of date, and goes last. So does one that a fork has left behind.
+// A node that lacks a built-in fork is out of date, and goes last. So does one that a fork has left behind,
+// unless no committee could sign under that fork: on an empty chain, a fallback that lies would give the same answers.
 // While no node is in contact, nothing is signed, and the last schedule stays.
 func (c *Client) chooseForks() {
 	c.mu.Lock()
@@ -93,7 +94,11 @@ func (c *Client) chooseForks() {
 	}
 	chosen := inContact[max(0, slices.IndexFunc(inContact, upToDate))]
 	present, _ := chain.SlotAt((*c.wall.Load())())
-	if i := slices.IndexFunc(inContact, func(h health) bool { return h.leftBehind(chosen, chain, present) }); i >= 0 {
+	overrules := func(h health) bool {
+		fork, crossed := h.leftBehind(chosen, chain, present)
+		return crossed && (c.isInVain == nil || !c.isInVain(fork.Epoch))
+	}
+	if i := slices.IndexFunc(inContact, overrules); i >= 0 {
 		chosen = inContact[i]
 	}
 	if c.takesAnyFork {
@@ -103,16 +108,33 @@ func (c *Client) chooseForks() {
 	chain.SetBlobLimits(chosen.blobLimits)
 }
 
-// leftBehind reports whether a node has crossed a fork that we sign for, and another was not upgraded for it.
+// CrossNoForkIf has the client follow no fallback over a fork of some epoch while isInVain says so. That must not call the client.
+func (c *Client) CrossNoForkIf(isInVain func(duty.Epoch) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.isInVain = isInVain
+}
+
+// NoForkFrom returns the epoch after the last fork that any of the nodes has dated, or 0 if none has answered yet.
+func (c *Client) NoForkFrom() (from duty.Epoch) {
+	for _, n := range c.nodes() {
+		for _, f := range n.snapshot().forks {
+			from = max(from, f.Epoch+1)
+		}
+	}
+	return from
+}
+
+// leftBehind returns a fork that we sign for, if a node has crossed it and another was not upgraded for it.
 // The other node then lists only the earlier forks, and takes no more blocks. While it does take them, the fork has not come.
-func (h health) leftBehind(other health, ours *duty.Chain, present duty.Slot) bool {
+func (h health) leftBehind(other health, ours *duty.Chain, present duty.Slot) (_ duty.Fork, crossed bool) {
 	shared := len(other.forks)
 	if len(h.forks) <= shared || !slices.Equal(h.forks[:shared], other.forks) {
-		return false
+		return duty.Fork{}, false
 	}
 	reached := h.forkAt(ours, ours.EpochOf(min(h.head, present)))
 	isStuck := other.inSyncBefore != 0 && !other.hasRecentHead(present) || other.outOfSync
-	return reached.Name != "" && slices.Contains(h.forks[shared:], reached) && isStuck
+	return reached, reached.Name != "" && slices.Contains(h.forks[shared:], reached) && isStuck
 }
 
 // forkAt returns the fork that holds in an epoch by the node's own schedule.

@@ -12,7 +12,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/engine"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/absences"
 	"github.com/splitkey/splitkey/internal/node/monitor"
@@ -96,7 +95,6 @@ func TestAYesReservesTheAbsenceUntilItEnds(t *testing.T) {
 
 func TestAReservationOutlastsACrashOfTheWorker(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M2222", "a second member, after the crash: want false")
 	virtual.Run(t, virtual.Options{Scenario: quietEpochs(28)}, func(n *virtual.Network) {
 		n.RunTo(10.5)
 		expectAdvice(n, "the first member", reserve(n, 1), true, "")
@@ -110,7 +108,6 @@ func TestAReservationOutlastsACrashOfTheWorker(t *testing.T) {
 
 func TestACommitteesOnlyTwoForwardersDoNotBothHearYes(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M2223", "the second forwarder: want false")
 	options := aCommitteeAndSpares(2, 24)
 	options.Before = hideTheCommittee
 	virtual.Run(t, options, func(n *virtual.Network) {
@@ -119,6 +116,58 @@ func TestACommitteesOnlyTwoForwardersDoNotBothHearYes(t *testing.T) {
 		expectAdvice(n, "the first forwarder", reserve(n, 5), true, "")
 		n.RunFor(time.Second)
 		expectAdvice(n, "the second forwarder", reserve(n, 6), false, "")
+	})
+}
+
+func TestAForwardersReservationOutlastsRestartsOfItAndItsGuests(t *testing.T) {
+	t.Parallel()
+	options := aCommitteeAndSpares(2, 24)
+	options.Before = hideTheCommittee
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(10.5)
+		expectAdvice(n, "the first forwarder", reserve(n, 5), true, "")
+		n.Operator(5).KillWorker()
+		n.Operator(5).Start()
+		for _, o := range n.Operators(1, 2, 3, 4) {
+			n.RunFor(2 * n.Chain.SlotLength)
+			o.Restart(time.Second)
+		}
+		n.RunTo(21.5)
+		expectAdvice(n, "a look by the second", look(n, 6), false, "another forwarder that stays: operator-1, operator-2, operator-3, operator-4")
+		expectAdvice(n, "the second", reserve(n, 6), false, "another forwarder that stays")
+		must(0, n.Operator(5).Monitor().CancelStop(n.T.Context()))
+		n.RunFor(time.Second / 2)
+		expectAdvice(n, "after a cancellation", reserve(n, 6), true, "")
+	})
+}
+
+func TestOfForwardersThatAskAtOnceOneStays(t *testing.T) {
+	t.Parallel()
+	options := aCommitteeAndSpares(3, 16)
+	options.Before = hideTheCommittee
+	virtual.Run(t, options, func(n *virtual.Network) {
+		for slot := 10.5; slot < 15; slot++ {
+			n.RunTo(slot)
+			var all sync.WaitGroup
+			for id := uint32(5); id <= 7; id++ {
+				all.Go(func() { reserve(n, id) })
+			}
+			all.Wait()
+			n.RunFor(time.Second)
+			leavers := 0 // whoever has heard no asks again, alone
+			for id := uint32(5); id <= 7; id++ {
+				if n.Operator(id).Status().ReservedMS > 0 || reserve(n, id).CanStop {
+					leavers++
+				}
+				n.RunFor(time.Second)
+			}
+			if leavers != 2 {
+				n.T.Errorf("in slot %v, %d of 3 forwarders hear yes", slot, leavers)
+			}
+			for _, o := range n.Operators(5, 6, 7) {
+				must(0, o.Monitor().CancelStop(n.T.Context()))
+			}
+		}
 	})
 }
 

@@ -46,10 +46,23 @@ func TestOnlyAFallbackWithTheSameSoftwareOverrulesAStuckFirstNode(t *testing.T) 
 	}
 }
 
+func TestAStuckFallbackCostsNothingBesideAFirstNodeThatRefusesItsEvents(t *testing.T) {
+	t.Parallel()
+	const scenario = "{slots: 26, slots_per_epoch: 8, validators: 16, proposal_share: 0, events: [{at: 2, who: {ids: [4]}, do: kill}]}"
+	virtual.Run(t, virtual.Options{Scenario: scenario, Nodes: 2, Allow: mayMissDuties}, func(n *virtual.Network) {
+		n.RunTo(2.9)
+		nodes := n.Operator(1).Nodes
+		stick(n, nodes[1], n.Slot(2))
+		nodes[0].Use(answerWith("/events", http.StatusForbidden, "no streams"))
+		nodes[0].Stop()
+		nodes[0].Start()
+		n.ExpectAllLanded(8, 25)
+	})
+}
+
 // Two members' fallbacks date Heze, and claim a head in every slot. The chain stays at Gloas, and has no blocks for a while.
 func TestASparesFalseDateAndFalseHeadCostNothingInEmptySlots(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M1161", `duties of slots 0 to 10 landed, want all`)
 	const scenario = "{slots: 12, slots_per_epoch: 4, validators: 8, gloas_epoch: 0, proposal_share: 0, empty_share: 1}"
 	options := virtual.Options{Scenario: scenario, Nodes: 2, Allow: mayMissDuties, Before: func(n *virtual.Network) {
 		for _, o := range n.Operators(1, 2) {

@@ -1,11 +1,14 @@
 // Package absences reserves an operator's planned absence with its fellows, so that not too many members stop at once.
 //
 // An operator first raises a claim, then asks each fellow for its own, and leaves only if its committees can bear all that
-// it hears of. Of any members that do so, the last to raise its claim hears of all the others. A claim lives in its owner's
-// process alone, so it ends when that operator is back. It is the owner's word, and nothing that signs may depend on it.
+// it hears of. Of any members that do so, the last to raise its claim hears of all the others. Only its owner holds a claim,
+// until it stops. It is the owner's word, and nothing that signs may depend on it.
+//
+// Those for which the operator forwards hear of the claim too, and then count on it no longer: see package forwarder.
 package absences
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -52,8 +55,15 @@ func (w Word) MayLeave() bool { return w.Left > 0 || w.Draw != 0 || w.Silent }
 // Words has those of several fellows.
 type Words map[cluster.OperatorID]Word
 
+// Guests are the operators for which we forward. A *forwarder.Node stands for them.
+type Guests interface {
+	SetLeaving(bool)             // never waits
+	AwaitGuests(context.Context) // until each has heard of that
+}
+
 // Config is how a Book reaches the fellows. No function may wait.
 type Config struct {
+	Guests    Guests // nil if we forward for nobody
 	Monotonic func() time.Duration
 	// Fellows returns the peers with which we share a seat, and whether each has a link.
 	Fellows func() map[cluster.OperatorID]bool
@@ -67,6 +77,7 @@ type Config struct {
 type Book struct {
 	Config
 	turns wait.Turns // of our own callers
+	file  file
 
 	mu     sync.Mutex
 	asking *round // nil unless a caller has its turn
@@ -103,23 +114,34 @@ func (b *Book) left() time.Duration {
 // Leaving reports whether a peer must be told that we are not sound. That is how v0.3.1 is kept from counting on us.
 func (b *Book) Leaving(peer cluster.OperatorID) bool {
 	b.mu.Lock()
-	claims := b.asking != nil || b.expiry != nil
+	claims := b.claims()
 	b.mu.Unlock()
 	return claims && !b.Knows(peer)
 }
 
+func (b *Book) claims() bool { return b.asking != nil || b.expiry != nil }
+
+// tellGuests needs b.mu held, so that the end of one claim cannot overtake the next.
+func (b *Book) tellGuests() {
+	if b.Guests != nil {
+		b.Guests.SetLeaving(b.claims())
+	}
+}
+
 // Release ends our reservation, if we have one.
-func (b *Book) Release() {
+func (b *Book) Release() error {
 	b.mu.Lock()
 	held := b.expiry != nil
 	if held {
 		b.expiry.Stop()
 		b.expiry = nil
+		b.tellGuests()
 	}
 	b.mu.Unlock()
 	if held {
 		b.tellAll()
 	}
+	return b.save()
 }
 
 // hold begins or prolongs our reservation. It never shortens one, since the earlier yes stands.
@@ -135,6 +157,7 @@ func (b *Book) hold(span time.Duration) time.Duration {
 		stands := b.expiry == expiry
 		if stands {
 			b.expiry = nil
+			b.tellGuests()
 		}
 		b.mu.Unlock()
 		if stands {
@@ -145,6 +168,7 @@ func (b *Book) hold(span time.Duration) time.Duration {
 		b.expiry.Stop()
 	}
 	b.expiry, b.until = expiry, b.Monotonic()+span
+	b.tellGuests()
 	return span
 }
 

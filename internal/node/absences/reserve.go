@@ -34,6 +34,7 @@ func (r *round) note(from cluster.OperatorID, word Word) {
 
 // Reserve asks the fellows, and reserves an absence if fits says that it can be borne beside their words. It returns how
 // long the reservation lasts, or 0 for a no. The last call of fits has given the answer. A no ends no earlier reservation.
+// A yes may come with an [ErrUnsaved].
 func (b *Book) Reserve(ctx context.Context, absence time.Duration, fits func(Words) bool) (time.Duration, error) {
 	if err := b.turns.Take(ctx); err != nil {
 		return 0, err
@@ -50,6 +51,9 @@ func (b *Book) Reserve(ctx context.Context, absence time.Duration, fits func(Wor
 	b.setRound(r)
 	defer b.tellAll()
 	defer b.setRound(nil)
+	if b.Guests != nil {
+		b.Guests.AwaitGuests(ctx)
+	}
 
 	for asks := 1; ; asks++ {
 		words := b.ask(ctx, r, linked)
@@ -57,7 +61,8 @@ func (b *Book) Reserve(ctx context.Context, absence time.Duration, fits func(Wor
 		case ctx.Err() != nil:
 			return 0, ctx.Err()
 		case fits(words):
-			return b.hold(clampHold(absence)), nil
+			held := b.hold(clampHold(absence))
+			return held, b.save()
 		case asks == mostAsks || !fits(r.atBest(words, linked, asks < silentAfter)):
 			return 0, nil
 		}
@@ -68,6 +73,7 @@ func (b *Book) setRound(r *round) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.asking = r
+	b.tellGuests()
 }
 
 // ask asks the fellows that have not answered, or have yet to make up their minds. It returns early once none is left.

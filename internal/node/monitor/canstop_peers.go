@@ -145,8 +145,8 @@ func izarLeavesAwaited(r *review) []Concern {
 // weighForwarding objects even if we have no seat. We cannot see which validators need those links.
 func (r *review) weighForwarding(a *StopAdvice) {
 	if len(r.Reach.Dependents) > 0 {
-		a.against("These operators link to others through us, and do not say that they have another forwarder: %s. "+
-			"Their validators could stop. Wait for another operator that can be called.",
+		a.against("These operators link to others through us, and do not say that they have another forwarder that stays: %s. "+
+			"Their validators could stop. Wait for another operator that can be called, or for the end of its own absence.",
 			strings.Join(r.Reach.Dependents, ", "))
 	}
 }

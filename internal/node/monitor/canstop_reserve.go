@@ -41,6 +41,10 @@ func reserveStop(ctx context.Context, op Operator, absence time.Duration) (advic
 	}
 	held, err := op.Absences().Reserve(ctx, absence, fits)
 	advice.ReservedMS = held.Milliseconds()
+	if errors.Is(err, absences.ErrUnsaved) { // the stop may be meant to mend just that disk
+		advice.note("A crash of the worker would end the reservation, so stop at once: %v.", err)
+		return advice, nil
+	}
 	return advice, err
 }
 

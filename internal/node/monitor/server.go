@@ -66,8 +66,7 @@ func Serve(over sockets.Network, address string, hosts []string, contactFile str
 		return reserveStop(r.Context(), op, absence)
 	}, "for"))
 	mux.Handle("DELETE "+canStopPath, s.command(func(*http.Request) (any, error) {
-		op.Absences().Release()
-		return nil, nil
+		return nil, op.Absences().Release()
 	}))
 
 	mux.Handle("POST "+reachPath, unhurried(s.command(func(r *http.Request) (any, error) {

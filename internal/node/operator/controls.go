@@ -33,7 +33,7 @@ func (c Controls) stopped() bool {
 
 func (o *operator) awaitStop(ctx context.Context) {
 	if wait.ForSignal(ctx, o.controls.Stop) {
-		o.platform.Post(func() { o.driver.Stop(o.platform.stop) })
+		o.beginStop()
 	}
 }
 

@@ -33,6 +33,7 @@ func (o *operator) keepPeersTold(ctx context.Context) {
 			// The peers then count on us for nothing, and need not hear of each link that comes up.
 			fitness.Sound, fitness.Unlinked = false, nil
 		}
+		fitness.NoForkFrom = o.node.NoForkFrom()
 		o.profiles.SetFitness(fitness)
 		before := absences
 		absences = o.driver.Outcomes().Absentees()

@@ -2,8 +2,15 @@ package operator
 
 import (
 	"github.com/splitkey/splitkey/internal/base/buildinfo"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/profiles"
 )
+
+// fellowsLackFork reports whether none of our committees could sign under a fork of that epoch.
+func (o *operator) fellowsLackFork(epoch duty.Epoch) bool {
+	seats := o.driver.InService()
+	return seats != nil && o.profiles.AllLackFork(seats.CommitteesOf(o.record.ID), epoch)
+}
 
 // profile is what our peers learn of this build and its settings.
 func (c Config) profile() profiles.Profile {

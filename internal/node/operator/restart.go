@@ -30,7 +30,7 @@ func (o *operator) Restart(ctx context.Context) error {
 	}
 	if !o.restarting.Swap(true) {
 		o.log.Info(RestartLine)
-		o.platform.Post(func() { o.driver.Stop(o.platform.stop) })
+		o.beginStop()
 	}
 	return nil
 }

@@ -1,0 +1,26 @@
+package profiles
+
+import (
+	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+)
+
+// AllLackFork reports whether, in each committee, over f peers say that none of their nodes dates a fork in an epoch.
+// No signature under such a fork can then be made, whether it is real or not. Liars gain nothing by saying so: they are
+// over f only with a member that does lack the fork, and could then stop the committee anyway.
+func (e *Exchange) AllLackFork(committees []*cluster.Committee, epoch duty.Epoch) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	maySign := func(c *cluster.Committee) bool {
+		lacking := 0
+		for _, member := range c.Members {
+			if from := e.peers[member].NoForkFrom; from != 0 && from <= epoch {
+				lacking++
+			}
+		}
+		return lacking <= c.F()
+	}
+	return len(committees) > 0 && !slices.ContainsFunc(committees, maySign)
+}
