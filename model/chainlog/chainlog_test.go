@@ -56,6 +56,9 @@ func one(changes ...func(*world)) world {
 
 func merged(w *world) { w.merges = true }
 
+// dropsAtAStop has no expiry, so that only a stop drops a share.
+func dropsAtAStop(w *world) { w.stopDrops, w.expires, w.orders = true, false, []sharing{first, stop} }
+
 func twoSwitches(w *world) {
 	w.switches, w.epochs, w.lastRecord, w.expires, w.orders = 2, 5, 1, false, []sharing{reimport, stop}
 }
@@ -82,6 +85,7 @@ func TestRules(t *testing.T) {
 	expect(t, "two switches in one epoch", one(twoSwitches, merged, func(w *world) { w.lastRecord = 0 }), holds)
 	expect(t, "deep: two switches", one(twoSwitches, merged, func(w *world) { w.epochs = 6 }), holds)
 	expect(t, "deep: three switches", one(threeSwitches, merged), holds)
+	expect(t, "a stop drops the pending shares", one(dropsAtAStop, merged), holds)
 	expect(t, "faster finality", one(merged, func(w *world) { w.fastFinality, w.epochs, w.expires = true, 6, false }), holds)
 	expect(t, "two liars of seven", one(merged, func(w *world) {
 		w.f, w.seats, w.epochs, w.lastRecord, w.expires, w.orders = 2, seats(5, restorable), 5, 1, false, []sharing{first}
@@ -135,6 +139,7 @@ func TestControls(t *testing.T) {
 		"noProof":         {one(func(w *world) { w.noProof = true }), finishesAlone},
 		"noExpiry":        {one(func(w *world) { w.noExpiry = true }), finishesAlone},
 		"dropsByClock":    {one(func(w *world) { w.dropsByClock = true }), finishesAlone},
+		"dropsAtHead":     {one(dropsAtAStop, func(w *world) { w.dropsAtHead = true }), finishesAlone},
 		"shortLead":       {one(func(w *world) { w.shortLead = true }), needsNoNode},
 		"anyReading":      {one(func(w *world) { w.anyReading = true }), noOverlap},
 		"onlyFirstAsks":   {one(twoSwitches, func(w *world) { w.onlyFirstAsks = true }), noOverlap},

@@ -42,6 +42,7 @@ type world struct {
 	orders       []sharing
 	thief        bool
 	expires      bool // new members drop the pending shares of a switch that has not landed
+	stopDrops    bool // and those of a switch whose place a stop has taken
 	fastFinality bool // the chain may finalise an epoch sooner than Ethereum does today
 	safetyOnly   bool
 	wantsStalls  bool // also checks outlastsAStall
@@ -57,6 +58,7 @@ type world struct {
 	noProof       bool // a switch needs no proof by the key
 	noExpiry      bool
 	dropsByClock  bool // a pending share is dropped by the clock, and not by a final reading
+	dropsAtHead   bool // a stop that is not final drops it
 	shortLead     bool // the first epoch is B+3
 
 	// The readings.
@@ -443,11 +445,12 @@ func (w world) steps(s state, take func(state, label)) {
 	}
 }
 
-// mayDropPending: a pending share goes once a final reading shows that its switch has expired unused.
+// mayDropPending: a pending share goes once a final reading shows that its switch has expired unused, or a stop in its place.
 func (w world) mayDropPending(s state) bool {
 	landed := s.log.isFinal(0) && s.log.changes[0].to == first
 	expired := s.log.reach > expiry || w.dropsByClock && s.now > expiry+lead
-	return w.expires && !s.dropped && expired && !landed
+	stopped := s.log.changes[0].to == stop && (s.log.isFinal(0) || w.dropsAtHead)
+	return !s.dropped && (w.expires && expired || w.stopDrops && stopped) && !landed
 }
 
 func (w world) canonical(s state) state {

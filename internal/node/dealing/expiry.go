@@ -57,9 +57,10 @@ func (d *Dealer) dropExpired(ctx context.Context, pool manifest.Digest) error {
 			continue
 		}
 		expired[digest] = p
+		end := p.LastChance(log.Final) + 1
 		for _, member := range p.Members {
-			if member.ID != d.self.ID && !slices.Contains(wanted[member.ID], p.Expiry+1) {
-				wanted[member.ID] = append(wanted[member.ID], p.Expiry+1)
+			if member.ID != d.self.ID && !slices.Contains(wanted[member.ID], end) {
+				wanted[member.ID] = append(wanted[member.ID], end)
 			}
 		}
 	}
@@ -68,7 +69,7 @@ func (d *Dealer) dropExpired(ctx context.Context, pool manifest.Digest) error {
 	for digest, p := range expired {
 		others := 0
 		for _, member := range p.Members {
-			if agreed[wordOf{member.ID, p.Expiry + 1}] {
+			if agreed[wordOf{member.ID, p.LastChance(log.Final) + 1}] {
 				others++
 			}
 		}
@@ -80,7 +81,7 @@ func (d *Dealer) dropExpired(ctx context.Context, pool manifest.Digest) error {
 		return nil
 	}
 	err := d.ShareDB.Update(func(c *sharedb.Contents) bool {
-		c.DropExpired(unused)
+		c.DropExpired(log.Final, unused)
 		return true
 	})
 	if err == nil {

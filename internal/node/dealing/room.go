@@ -46,8 +46,8 @@ func roomIn(c *sharedb.Contents, pool manifest.Digest) *room {
 func (r *room) reserve(p *sharedb.PendingShare) error {
 	for _, pool := range r.dealtBy[p.PublicKey] {
 		if p.Generation == 0 && pool != p.Pool {
-			return errors.New("another pool has dealt us a share of this key: finish that import and stop it, " +
-				"or wait until that share has expired; or discard this import and name other members")
+			return errors.New("another pool has dealt us a share of this key: stop the key there, " +
+				"and wait until that is final or that share has expired; or discard this import and name other members")
 		}
 	}
 	name := attemptOf(p)

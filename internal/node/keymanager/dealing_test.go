@@ -164,6 +164,25 @@ func TestNoAttemptPushesOutAPendingShare(t *testing.T) {
 	})
 }
 
+func TestAnImportsPendingShareIsDroppedOnceItsStopIsFinal(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		whole := newSecret()
+		cutOff := must(p.tryDeal(p.orderImport(whole, 1, 2, 3, 4), whole))
+		p.nextEpoch()
+		p.setNodes(func(n *node) { n.stalled = p.epoch() })
+		p.logStop(cutOff)
+		p.until(p.epoch() + 4)
+		if !p.op[1].holds(cutOff) {
+			p.Fatal("the share was dropped for a stop that a reorg may undo")
+		}
+		p.setNodes(func(n *node) { n.stalled = 0 })
+		p.until(p.epoch() + 2)
+		if p.op[1].holds(cutOff) || p.epoch() > cutOff.expiry {
+			p.Error("the share waits for its expiry")
+		}
+	})
+}
+
 func TestAPendingShareIsDroppedOnlyOnceItsSwitchHasExpiredUnused(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		validatorID := p.orderKey(1, 2, 3, 4)

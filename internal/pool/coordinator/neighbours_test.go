@@ -14,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
@@ -119,7 +118,6 @@ func TestTheAdviceOnAnotherPoolsPendingShareLeadsToAnImport(t *testing.T) {
 }
 
 func TestAStoppedImportThatWasCutOffHoldsUpNoOtherPool(t *testing.T) {
-	known.Bug(t, "M1901", "another pool has dealt us a share of this key")
 	inWorld(t, 4, func(w *world) {
 		other, r := stopACutOffImport(w)
 		w.done(other.importKeys(r.keys))
