@@ -95,6 +95,13 @@ func (d *detours) maySeek(now time.Time) bool {
 	return d.seeks.allow(now)
 }
 
+func (d *detours) payForFalseAlarm(now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.seeks.charge(now, falseAlarmPrice)
+	d.seeks.spent = min(d.seeks.spent, 2*seekBurst) // so searches go on soon after the path is clear
+}
+
 func (d *detours) peerOf(key tunnel.Key) *peer { return d.network.list.Load().byKey[key] }
 
 // Relays implements tunnel.Carrier.

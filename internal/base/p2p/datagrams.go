@@ -78,7 +78,7 @@ func (l *link) RepairsWait() {
 	l.peer.mu.Lock()
 	defer l.peer.mu.Unlock()
 	if !l.retired && l.liveness <= expecting {
-		l.ask(2 * l.peer.network.timeout)
+		l.watchRepair()
 	}
 	l.wakeWriter()
 }

@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tunnel"
+	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
 // A detour is a link whose tunnel runs over the standing links of a few third operators, its carriers. This file says
 // when one is made, and through whom; carry.go has the carriers' part.
 //
-// A peer's silence does not say whether it is dead, busy or cut off. So we first seek it: each carrier passes a byte to
-// it, and its answer back. Only a peer that answers that way, and not directly, is worth a handshake. A dead machine so
+// A busy peer's kernel still acknowledges our stream, and we leave such a peer alone. If it does not, the peer is dead or
+// cut off. So we first seek it: each carrier passes a byte to it, and its answer back.
+// Only a peer that answers that way, and not directly, is worth a handshake. A dead machine so
 // costs each of its peers a few short frames, and no operator is everybody's carrier.
 // journal/decisions/detours.md has the reasons and the numbers.
 const (
@@ -27,8 +29,11 @@ const (
 	// The pause between two searches for one peer doubles up to so many times Config.Timeout.
 	longestSeekPause = 16
 	// For all peers together, so many searches may begin at once, and then so many in each Config.Timeout.
-	seekBurst = 64
+	seekBurst = 32
 	seekRate  = 16
+	// A search for a peer that then answers directly counts as so many: a crowded path delays acknowledgements too,
+	// and searches crowd it further. A peer can stage that, so its own pause goes on doubling, to half of the longest.
+	falseAlarmPrice = seekRate
 )
 
 // detour is our search for one peer, and what it may send through us. The peer's mutex guards all but the carriers.
@@ -38,6 +43,8 @@ type detour struct {
 	pause    time.Duration // after that search
 	answered bool          // that search has been
 	dialling bool
+	doubted  *link     // the one whose silence that search is about, until it is heard
+	wrongAt  time.Time // of the latest false alarm
 
 	// The tunnel reads these with its own mutex held. They are never changed in place.
 	chosen atomic.Pointer[[]*peer] // the carriers of our latest search
@@ -68,11 +75,26 @@ func (p *peer) seek() {
 		return
 	}
 	d.soughtAt, d.pause = now, min(max(2*d.pause, n.timeout/2), longestSeekPause*n.timeout)
-	d.answered = false
+	d.answered, d.doubted = false, nil
+	if len(p.links) > 0 {
+		d.doubted = p.links[len(p.links)-1]
+	}
 	if d.fellows == nil {
 		d.fellows = n.detours.fellows(p.ID, fellowsKept)
 	}
 	go p.seekThrough(d.fellows) // no peer's mutex may be held while another's is taken
+}
+
+// endSearch notes that the peer was heard on a link. It needs p.mu held.
+func (p *peer) endSearch(l *link, now time.Time) {
+	d, n := &p.detour, p.network
+	switch {
+	case d.doubted == l && !l.retired:
+		d.doubted, d.wrongAt, d.pause = nil, now, min(d.pause, longestSeekPause/2*n.timeout)
+		n.detours.payForFalseAlarm(now)
+	case now.Sub(d.wrongAt) > longestSeekPause*n.timeout:
+		d.pause = min(d.pause, n.timeout/2)
+	}
 }
 
 func (p *peer) seekThrough(fellows []ID) {
@@ -110,9 +132,11 @@ func (p *peer) onFound() {
 		return
 	}
 	d.answered = true
-	if slices.ContainsFunc(p.links, func(l *link) bool { return !l.retired && l.liveness < pinged }) {
+	gotThrough := func(l *link) bool { return !l.retired && (l.liveness < pinged || l.liveness == pinged && !l.isStuck()) }
+	if slices.ContainsFunc(p.links, gotThrough) {
 		return
 	}
+	mayHaveWoken := slices.ContainsFunc(p.links, func(l *link) bool { return !l.retired && !l.isStuck() })
 	for _, l := range p.links {
 		if !l.retired {
 			l.liveness = silent
@@ -121,6 +145,9 @@ func (p *peer) onFound() {
 	p.reviewLinks()
 	d.dialling = true
 	go func() {
+		if mayHaveWoken { // and is about to answer on the link that we have
+			wait.Sleep(p.network.ctx, p.network.timeout/4)
+		}
 		err := p.connectBy(throughFellows, new(attempt))
 		p.network.log.Debug("tried a detour", "peer", p.ID, "error", err)
 		p.mu.Lock()

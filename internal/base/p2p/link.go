@@ -51,6 +51,7 @@ type link struct {
 	alarm    *time.Timer
 	alarmDue time.Time
 	silentAt time.Time // unless the latest ping is answered
+	acked    uint64    // see noteAcks
 	heardAt  time.Time
 	aliveAt  header // the peer's serial when we sent the latest ping that was answered
 

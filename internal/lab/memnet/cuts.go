@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/base/sockets"
 )
 
 // Linux sends a lost packet again after these times, and doubles them at each loss, up to longestBackOff.
@@ -56,3 +58,16 @@ func (c *conn) arrival() time.Time {
 
 // isCut reports whether the other end's answers cannot reach us now.
 func (c *conn) isCut() bool { return c.arrival().After(time.Now().Add(Latency)) }
+
+// Acks serves sockets.AcksOf. A frozen host acknowledges, as the kernel of a stopped process does.
+func (c *conn) Acks() sockets.Acks {
+	c.out.mu.Lock()
+	defer c.out.mu.Unlock()
+	acks := sockets.Acks{Bytes: c.out.written, RoundTrip: 2 * Latency}
+	for _, sent := range c.out.chunks {
+		if !reached(sent.arrives) {
+			acks.Bytes, acks.Owed = acks.Bytes-uint64(len(sent.data)), true
+		}
+	}
+	return acks
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package sockets
+
+import "net"
+
+func tcpAcks(*net.TCPConn) (_ Acks, known bool) { return Acks{}, false }
