@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"slices"
+	"time"
 	"weak"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
@@ -14,10 +15,32 @@ import (
 // manyDials wait only after a start, or a wide partition.
 const manyDials = 32
 
+// relapses keeps an operator whose fitness comes and goes, as under an overload, from telling all its peers each time.
+// Bad news never waits.
+type relapses struct {
+	isSound bool
+	notTill time.Time // do we call ourselves sound again
+}
+
+// restForPeer is how long two recoveries lie apart at least, for each peer.
+const restForPeer = 100 * time.Millisecond
+
+// admit returns whether we call ourselves sound.
+func (r *relapses) admit(isSound bool, peers int, now time.Time) bool {
+	switch {
+	case !isSound:
+		r.isSound = false
+	case !r.isSound && !now.Before(r.notTill):
+		r.isSound, r.notTill = true, now.Add(time.Duration(peers)*restForPeer)
+	}
+	return r.isSound
+}
+
 // keepPeersTold keeps the peers told of whether they can count on us, and asks those that we have missed.
 // While all is well it looks once in each slot, and soon after any sign of a change.
 func (o *operator) keepPeersTold(ctx context.Context) {
 	var absences map[cluster.OperatorID]int
+	var relapses relapses
 	var told weak.Pointer[sharedb.Contents]
 	for pause := o.config.pace(); wait.Sleep(ctx, pause); {
 		if contents := o.shareDB.Contents(); told.Value() != contents {
@@ -29,7 +52,8 @@ func (o *operator) keepPeersTold(ctx context.Context) {
 			o.stamps.NoteTwin() // the twin writes plans that our disk lacks
 		}
 		fitness := observed.Fitness()
-		if _, untried := o.links.WaitingDials(); !fitness.Sound || untried > manyDials {
+		_, untried := o.links.WaitingDials()
+		if !relapses.admit(fitness.Sound && untried <= manyDials, observed.Links.Peers, time.Now()) {
 			// The peers then count on us for nothing, and need not hear of each link that comes up.
 			fitness.Sound, fitness.Unlinked = false, nil
 		}

@@ -8,19 +8,37 @@ import (
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/node/keeper"
+	"github.com/splitkey/splitkey/internal/node/startcheck"
 )
 
 // Layout: An operator's clock
 //
 // The frame is the tag 0x85, the sender's wall clock in Unix nanoseconds (8), and its genesis time in Unix seconds (4), or zero
 // while it has none. It goes to a peer that has announced it:
-// on each new link, after each start, and for each view of a start that comes. A peer of v0.3.1 tells its clock in its token.
+// on each new link, after a start that has moved the clock, and for each question about a start. A peer of v0.3.1 tells its clock in its token.
 
 const clockTag = 0x85
 
+// setting is what a peer learns from our clock's frame. It changes only when the clock is set.
+type setting struct {
+	origin  time.Time // the wall clock at the monotonic clock's zero
+	genesis uint32
+}
+
+func (s setting) isLike(other setting) bool {
+	return s.genesis == other.genesis && s.origin.Sub(other.origin).Abs() < leastStep
+}
+
+func (o *operator) clockSetting() (_ setting, wall time.Time) {
+	now := o.platform.Now()
+	return setting{now.Wall.Add(-now.Mono), o.pinned.confirmed().GenesisTime}, now.Wall
+}
+
 func (o *operator) tellClock(to cluster.OperatorID) {
 	if links := o.openedLinks(); links.Knows(p2p.ID(to), clockTag) {
-		links.Send(p2p.ID(to), clockFrame(o.Now(), o.pinned.confirmed().GenesisTime))
+		told, wall := o.clockSetting()
+		o.toldClocks.Store(to, told)
+		links.Send(p2p.ID(to), clockFrame(wall, told.genesis))
 	}
 }
 
@@ -43,18 +61,24 @@ func isStaleClock(frame []byte, now func() time.Time) bool {
 }
 
 // checkStart is a driver.Folder.CheckStart. Our clock may have been put right, since that makes a start.
+// A stall makes one too, and must not add to the load that has caused it.
 func (o *operator) checkStart(start recovery.Start) {
 	o.starts.Check(start)
 	go func() { // the list of peers may be locked
+		now, _ := o.clockSetting()
 		for peer := range o.shareDB.Contents().Peers {
-			o.tellClock(peer)
+			if told, known := o.toldClocks.Load(peer); !known || !now.isLike(told.(setting)) {
+				o.tellClock(peer)
+			}
 		}
 	}()
 }
 
-// takeView makes up for a lost clock: a peer that has started sends its view until enough members have answered.
+// takeView makes up for a lost clock: a peer that has started asks until we have answered.
 func (o *operator) takeView(from cluster.OperatorID, frame []byte) {
-	o.tellClock(from)
+	if !startcheck.IsAnswer(frame) {
+		o.tellClock(from)
+	}
 	o.starts.Frame(from, frame)
 }
 

@@ -1,0 +1,28 @@
+package startcheck
+
+import (
+	"testing"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/lab/testpool"
+)
+
+// Many starts with three peers stand for a few with hundreds.
+func TestRepeatedStartsAskAtABoundedRateAndTheLastIsCleared(t *testing.T) {
+	onChain(t, func(w *world, key *testpool.Dealt) {
+		w.restart()
+		const seconds = 10
+		for range seconds * time.Second / gatherTime {
+			w.starts++
+			w.checkers[1].Check(recovery.Start{Number: w.starts, Epoch: w.State.EpochAt(time.Now())})
+			w.pass(gatherTime)
+		}
+		asked := len(w.framesFrom(1, 2)) + len(w.framesFrom(1, 3)) + len(w.framesFrom(1, 4))
+		if most := len(members) + repeatBurst + seconds*repeatRate; asked > most {
+			w.Errorf("%d questions, want %d at most", asked, most)
+		}
+		w.pass(time.Second)
+		w.expectCleared(key.PublicKey, true)
+	})
+}
