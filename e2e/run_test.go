@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -156,7 +157,10 @@ func (r *run) awaitWithin(patience time.Duration, path string) string {
 			return strings.TrimSpace(string(text))
 		}
 	}
-	r.Fatalf("%s never appeared", path)
+	// A devnet that still runs answers the signal with its goroutines.
+	_ = r.cmd.Process.Signal(syscall.SIGQUIT)
+	r.cmd.WaitDelay = time.Second
+	r.Fatalf("%s never appeared, and the devnet ended with %v:\n%s", path, r.cmd.Wait(), &r.output)
 	return ""
 }
 
