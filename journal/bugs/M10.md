@@ -16,7 +16,7 @@ A second stale header could pass that check. That was [S43](S43.md), and `adabbc
 Each miss had a stale header after the resumption, so none broke [what is promised](../../docs/safety.md#snapshots). But such a member can sign a conflict, and this bug only costs an epoch.
 The clock's code and `snapshot.pml` are again those of `f14934ad`.
 
-**Why no fix is possible.** Take a node whose headers fall 2.4 s behind. In one case it then returns. In the other it stays behind, and the operator is resumed from a snapshot of 2.4 s.
+**Why every fix has a price.** Take a node whose headers fall 2.4 s behind. In one case it then returns. In the other it stays behind, and the operator is resumed from a snapshot of 2.4 s.
 The operator's own clocks and every reading are the same in both, for good. Today both are a start. A rule that spares the first spares the second, whose twin may have planned and signed in the new epoch.
 The same holds for a cheaper start, or for sitting out one slot: no later reading tells the two apart, and the twin's plan binds the whole epoch. The other members' clocks do not help if they were resumed too.
 
@@ -26,3 +26,8 @@ The same holds for a cheaper start, or for sitting out one slot: no later readin
 
 **Attacked**, by reading. The argument holds. The twin's node is not steady, so it lies outside what is promised: what bars a fix is that such a snapshot is noticed today.
 A second node does not tell the cases apart, since it may have been resumed with the operator.
+
+**Second reading,** by a model that wrote none of the above. The argument holds as stated: every cure notices fewer snapshots. But that is a price, and the bug is curable.
+[A trial](M10-ask-again.patch) of 12 lines passes the marked test, and changes no rule of the clock. The client asks once more when a header has gone back, and the two requests count as one slow answer.
+A node with a right clock never causes that, so what is promised of snapshots stands. A busy Lodestar would then hide just the snapshots that any other slow node hides: those under about 1.25 s plus its delay, and those behind a second stale header.
+Today its stale header happens to end those. That is a way to slash, however narrow, so the trial was left out. No other test was run on it.

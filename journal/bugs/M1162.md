@@ -26,3 +26,5 @@ Tried too: a leader that is behind f + 1 clocks shortens its wait for reports by
 **What is left.** In all 8 misses both liars lead first. The members that are behind leave the first round a hop after the others, which takes 140 ms of the 60 that are to spare. The liars' rounds are already as short as an honest leader's can be.
 
 **Tests.** `TestLiarsThatHurryTheTimersOfFarMembersCostNoVote`. Expected to fail: `TestTwoLiarsThatLeadFirstCostFarMembersWithClocksApartNoVote`. The one miss in 3,360 that [M320](M320.md) leaves was not reproduced.
+
+**Second reading,** by a model that wrote none of the above. What is left is a matter of 80 ms in our rounds, and nothing shows that no protocol fits. It is curable in principle, and left: it takes both liars in the lead, two heads, far links and clocks 200 ms apart.

@@ -71,3 +71,11 @@ Neither this lead nor a TPM that is written in every epoch has been tried. The s
 
 **Tests.** Marked as expected to fail: six cases of `TestTheBriefsShareOfDutiesLands`, and two of `TestFoundScenariosLandTheBriefsShare` (`internal/lab/virtual`). Their kills and pauses hit whole machines with no TPM. `TestProvenStartsLoseOnlyTheTimeAway` lands every possible duty in seven of them if the keepers are spared, and in four with TPMs. `TestTheStatusSaysWhatEndsAFenceBesideADeadMember` passes.
 `scenarios/found/long-spell-without-finality.yaml` is the same at size. No test runs it, since it had not ended after five minutes of one core in virtual time.
+
+**Second reading,** by a model that wrote none of the above. Both arguments hold, with no hardware. Three more ways were tried on paper.
+
+- *The fellows as the stamp.* A plan is lodged with 2f others before its use, and a start asks 2f others. Of four members, the two pairs may share only the liar.
+- *A slot that no node can dispute.* An epoch's attesters depend on the last block of two epochs before, which is not final as the epoch begins. And a member knows them only by its node's word.
+- *The chain's record of our votes.* The liar keeps the first signature back.
+
+So a lost disk beside a dead member is incurable, and so is a long absence without finality. A short reboot is only a trade: the rival's notes cure it, and lose other duties. A TPM cures it with no such loss.

@@ -26,3 +26,7 @@ The nodes name an old source as an epoch begins, and the epoch before had no quo
 Tried: a fallen source waits for the validator's slot, even if it is the one last signed. The scenario then passed on the one seed that we ran. But [that rule was undone before](../decisions/epoch-plan.md#smaller-choices): where the earlier plan was the wrong one, restarts during the wait find no plan. So it was left out, though that entry's seed no longer shows the loss.
 
 **Tests.** `TestPlansFollowAReshuffleToLaterSlots` (`internal/lab/virtual`), `internal/core/recovery/move_test.go`, and the three mutants `moves-a-*`. Marked as expected to fail: `TestAnOldSourceAsAnEpochBeginsCostsOnlyItsOwnSlots`, `TestTheBriefsShareOfDutiesLands/reshuffle-early` (`internal/lab/virtual`), `TestASourceThatRisesInMidEpochCostsFewAttestations` (`internal/lab/virtual`).
+
+**Second reading,** by a model that wrote none of the above. The argument holds, and is a trade. What forbids a second plan is that an unproven start trusts the plan that it finds. If only proven starts did, a process could plan again before it has signed, and each reboot beside a dead member would cost its epoch. Reboots are common, and such reorgs are not.
+It assumes nothing off the disk, and that is a gap. An operator with a TPM could mark there, before it plans again, that the epoch's first plan is void, and use no found plan without asking the TPM. That is one write for each such reorg.
+It would help a committee with 2f + 1 TPMs, and none of the marked cases. It needs a new proof that one plan is chosen, and was not modelled.

@@ -19,3 +19,5 @@ Those operators have the same disks, and hear the same, as when the witnesses ar
 **Tests.** Marked as expected to fail: `TestAPoolMigratesWithoutHalfOfItsWitnesses` (`internal/pool/migration`).
 
 **Since [the retirement](../decisions/retiring-the-old-programs.md).** Still open, and worse: such a pool signs nothing on the new release, and must stay on v0.3.1.
+
+**Second reading,** by a model that wrote none of the above. It holds for the records that readers know. A delay on the lane, with an objection, is a cure on paper. So it is curable, and left: only a pool of v0.2.0 can show it.

@@ -22,3 +22,5 @@ Since [S1300](S1300.md) that record also ends each lease, so upgraded members si
 **Tests.** `TestAFormerGuardianAloneCannotBarTheMigration` and `TestAnotherGuardiansTakeoverHelpsNoFormerOneToBarTheMigration`. Marked as expected to fail: `TestAFormerGuardianThatHasSignedATakeoverCannotBarTheMigration`.
 
 **Since [the retirement](../decisions/retiring-the-old-programs.md).** Still open, and worse: such a pool signs nothing on the new release, and must stay on v0.3.1.
+
+**Second reading,** by a model that wrote none of the above. It holds: the reader has the same bytes in both worlds, and one of them has a second opening. Only a pool of v0.2.0 can show it.

@@ -15,3 +15,5 @@ The first fix had the guardian sign each session, which an offline guardian cann
 **Cost.** For each session, one signature more than the guardian has keys, and up to their square in checks by each party. More fields in a draft, a request and a pending share, which v0.3.0 ignores. It has room for five signatures, so a guardian that takes more backs nothing. A pool can make a member keep sixteen such shares of a key, in place of eight.
 
 **Tests.** `TestAThiefsAttemptsDoNotBlockANewcomer`, `TestAThiefsAttemptsDoNotBlockAnOfflineGuardiansMove` and `TestABackingServesNoOtherSessionAndEndsWithTheNextMandate`. `TestEachCureForAThiefsAttemptsWorks` follows both cures. Expected to fail: `TestAThiefsAttemptsDoNotBlockAMoveWithOnlyTheHotKey`.
+
+**Second reading,** by a model that wrote none of the above. It holds. The owner cannot finish the thief's attempts, which the thief stores at one member only. Members cannot tell each other that an attempt was never proved, since any of them may be restored. And a record that voids earlier attempts serves the thief as well as the owner.

@@ -36,3 +36,5 @@ That is the only whole cure that we know. It was left out: two blocks cost their
 
 **Tests.** `TestALoneBlockBesideAMemberThatHasJustDiedCostsNoDuty`, `TestAMarkedBlockThatNoOtherHonestNodeEverHasLands`, `TestAMarkThatComesJustInTimeBesideALiarCostsNoDuty` and `TestMarksOnTwoBlocksOfOneSlotCostNoDuty` pass.
 Marked as expected to fail: `TestMarksOnTwoBlocksOfOneSlotCostNoDutyBesideADeadMember` and `TestALateMarkBesideALiarCostsNoDuty` (all `internal/core/engine`).
+
+**Second reading,** by a model that wrote none of the above. No rule can release a member once it has marked, but to have no marks cures both cases. So it is curable, and left for the hop that each far vote would pay.

@@ -19,3 +19,8 @@ The only other way is to give the node the block, which helps where its gossip i
 **Mended in part.** A node that gets a block of the epoch while a vote is open is asked again. It used to be asked again only for the slot's own block. With a lag of 15 s, that saves the one slot that was lost (`TestAVoteLandsOnceLaggingNodesHaveTheEpochsFirstBlock`).
 
 **Test.** Expected to fail: `TestEveryVoteLandsBesideTwoLaggingNodes`.
+
+**Second reading,** by a model that wrote none of the above. The argument holds, given the deadline. With two nodes of four on each target, no three members may sign either, whatever they send each other.
+It leaves out a late vote. A laggard names the right target once it has the block, and the chain pays for a source up to five slots later, and for a target until the next epoch ends. But the slot's aggregators have gone by then, and we promise to sign nothing late.
+The first block is imported 30 s after it comes, which is past the 6 s of the third slot. So two slots of each epoch are lost, and 128 of 160 is the best that those cases allow. A run on real processes lost just those slots, in both cases.
+A fallback does not help, as the manual had said: a first node that is under four slots behind counts as healthy, and any other keeps the last word on the target unless both run the same builds.

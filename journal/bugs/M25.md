@@ -40,3 +40,6 @@ A repair that takes a mandate closes that, and is then no better than `pool refr
 **Tests.** `TestAMemberThatIsAwayWhileADeadOneIsReplacedGetsAShare`. Marked as expected to fail: `TestAMemberThatWasAwayGetsAShareWithNoGuardian` (`internal/pool/coordinator`).
 
 **Attacked.** By reading. The reasons against each of the weighed ways hold. Nobody else has read the model, or the last argument.
+
+**Second reading,** by a model that wrote none of the above. The last argument holds: whatever lets the folder and that member's disk get a share lets a thief of both get it. But such a thief gets one today, during any dealing. So a mandate that allows one more dealing to the same members would only lengthen that window.
+It is curable by a new version of the log, and left: `pool resume` with the guardian does the same.

@@ -27,3 +27,7 @@ A reboot that finds [a sealed plan](../decisions/sealed-plan.md) for its epoch p
 
 **Tests.** Marked as expected to fail: `TestMembersThatRestartWhileIzarsChainLacksTheirBlocksAreCleared` (`internal/lab/virtual`), which is the scenario as it first failed.
 `scenarios/faults/all-duties-across-izar.yaml` has the same events with `proposal_share: 0.5`, and passes. `TestNoVouchStartsAChainThatRestartsUnderIzarHaveStopped` plays the table's second row, in which nothing lands now.
+
+**Second reading,** by a model that wrote none of the above. The argument holds: a member with an empty disk and no view cannot rule out a handover on a fork that it lacks.
+It rests on a switch taking effect four epochs after its block. With a longer lead, an older view would do, and the scenario's reboots might pass. Every move would wait as much longer, and a later reboot would still stop the chain. So that only moves the moment.
+The way into the stop is the gap in the blocks, and whatever narrows [M1160](M1160.md) makes it rarer. No public network can show it.

@@ -46,3 +46,5 @@ But liars earn the hop by proposing to all members but one. Four cases of `TestT
 By reading, the advice is in the model, and the timers and the shorter wait for reports are not: they cannot change what may be voted for.
 Of 105 further orders at 280 ms, 5 missed the vote. Each had 7 members, and both liars right after an honest first leader, whose round ended 70 ms before the third hop of its votes.
 The advice and the shorter wait each have a test that fails without them. The follower's timer had none, and now has `TestAMemberThatWaitsToFollowTheFallbackGetsTheTimerOfTheVotes`.
+
+**Second reading,** by a model that wrote none of the above. The count of hops is of our rounds, and is no bound on all programs. A fallback with no leader, or the whole wait for the block, might fit. So it is curable in principle, and left: it takes two liars of seven, three heads, and round trips longer than any between continents.

@@ -12,3 +12,5 @@
 `TestAnAcceptedKeysFormerMembersSignNothingAfterTheirHandover` failed: a true handover raised no doubt. The marked test still failed too, since its folders have lain idle. So we took that out.
 
 **Test.** Marked as expected to fail: `TestOneLiarCannotHaveAKeyHaltedAtTheMigration`. `TestWhatNoRuleOfTheMigrationCanTellApart` has the proof.
+
+**Second reading,** by a model that wrote none of the above. It holds, as long as restored witnesses must not lead to a slashing. The model was not run again. Only a pool of v0.2.0 can show it.

@@ -16,3 +16,8 @@ Only a person knows which clock to give up. The status names the node, [a reload
 
 **Attacked**, by reading. The test compares only clocks, and the heads differ: a node that is an hour ahead has as a rule no block of its present slot. So a fresh head might seem to overrule the spare.
 But a node that lies can name any head, and no answer of a node may make anything slashable. With that, the argument holds.
+
+**Second reading,** by a model that wrote none of the above. The argument holds for a fallback that has been behind since our start, which is the marked test's.
+The best try was the word of fellows whose own clocks all agree. It fails even with all 3f of them. Two honest fellows of four may have only wrong clocks, since that is allowed while their disks are current. We sign an hour early with one of them and the liar, are restored, and sign that slot again with the other and the liar.
+It does not cover two cases. A fallback that *steps* back has not been right since the start, so by the assumption another clock is. And `clock.pml` needs no veto for one that is *ahead*.
+Both could be cured, and were left. The first would sign on where all clocks were wrong and one has just been put right. The second would sign late if that fallback is right, and the veto also catches snapshots that a cached header hides.

@@ -17,3 +17,5 @@ Breaks P4 of [the promises](../evidence/promises.md) if f others are faulty too.
 **Tests.** Marked as expected to fail: `TestANodeThatKeepsUpButNamesTheOldSourceCostsNoEpoch` (`internal/core/recovery`). `TestAMemberThatHearsNobodyPlansAsFinalityStops` passes, and begins with the same steps.
 
 **Attacked**, by reading. To plan later only moves the choice: a crash before the plan is the lock-out, and a node that is put right after it is this bug. The argument holds.
+
+**Second reading,** by a model that wrote none of the above. It holds, as the same trade as [M15](M15.md), and with the same gap for operators with a TPM.

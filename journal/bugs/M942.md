@@ -18,3 +18,7 @@ A smaller margin before the epoch's end would only move the moment.
 That alone can slash. A certificate may exist all the same, and a later vote over its watermark can surround theirs. So each new member must also take their source as its lowest. That adds a step to every epoch of such a move, and joins the proofs of two generations. It was neither modelled nor built.
 
 **Test.** `TestAWorkerThatIsBackLateAtAHandoverCostsNoEpoch` and `TestALateRestartAtAHandoverCostsNoEpoch` are expected to fail.
+
+**Second reading,** by a model that wrote none of the above. The argument holds for a refresh. It does not cover the two marked tests, which replace the dead member, so **those are curable, and left.**
+On paper the new members' word is enough there: of 2f + 1 that promise not to vote in an epoch, f + 1 are honest, and the rest make no signature. But a promise must outlive its maker's restore, and bind its lowest source, so it is a new rule of signing across two generations.
+It would save one epoch of a key that is being moved, where a second member reboots in just that epoch. That did not seem worth the risk.

@@ -19,3 +19,8 @@ Tried too: the fallback overrules only once the first node's head is over an epo
 **Cost.** Two requests in each slot while the nodes differ.
 
 **Test.** `TestOnlyAFallbackWithTheSameSoftwareOverrulesAStuckFirstNode`. Expected to fail: `TestAHealthyFallbackMakesUpForAStuckFirstNode`.
+
+**Second reading,** by a model that wrote none of the above. The argument holds for a node that is stuck and says nothing of it. A node that hangs on a bad block and one that hangs on a good one answer alike, whatever they are asked or sent.
+The fallback's finality is no way out: a vote on a bad chain that finalises is just what traps the stake. Nor are the fellows, who follow that chain in both runs.
+It covers only rules that read answers, and two narrower cures lie outside it. A node that only lacks peers could be handed the fallback's blocks, which it validates. That needs each block's blobs too, which few nodes have.
+Or a node that reports no peers could count as down. But one that rejects a bad chain bans peers, and may report the same. Neither was built.
