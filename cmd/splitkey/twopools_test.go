@@ -44,24 +44,25 @@ func TestOneKeystoreIsNotImportedIntoTwoPools(t *testing.T) {
 	tier.Slow(t)
 	tier.RealTime(t)
 	s := newShell(t)
-	key := s.twoPools()
+	s.twoPools()
 	s.ok("pool import --no-history"+keystoreIn("p"), "Imported 1 validator")
 	if files, err := os.ReadDir("keys"); err != nil || len(files) != 1 {
 		t.Fatalf("the keystore's folder has %v: %v", files, err)
 	}
 	s.fails("pool import --no-history"+keystoreIn("q"), "another pool has claimed it")
 	s.ok("pool import --no-history"+keystoreIn("p"), "")
+}
 
-	risking := "pool import --no-history --risk-slashing stuck" + keystoreIn("q")
-	s.fails(risking, "--risk-slashing")
-	s.write("stuck", "all\n")
-	s.fails(risking, "nothing but validators' public keys")
-	stranger, err := tbls.GenerateKey(rand.Reader)
-	s.must(err)
-	s.write("stuck", fmt.Sprintln(stranger.PublicKey()))
-	s.fails(risking, "which none of the keystores has")
-	s.write("stuck", fmt.Sprintf("\ufeff%v\r\n", key))
-	s.ok(risking, "Imported 1 validator")
+// The flag's file is as v0.3.1 takes it.
+func TestRiskSlashingGivesNoKeyASecondCommittee(t *testing.T) {
+	tier.Slow(t)
+	tier.RealTime(t)
+	s := newShell(t)
+	s.write("stuck", fmt.Sprintln(s.twoPools()))
+	s.ok("pool import --no-history --risk-slashing stuck"+keystoreIn("p"), "Imported 1 validator")
+	s.fails("pool import --no-history --risk-slashing stuck"+keystoreIn("q"), "another pool has claimed it")
+	s.script("pool status --dir q", "validators.#=0")
+	s.ok("pool stop --yes --export stopped.json"+keystoreIn("p"), "Released 1 claim")
 }
 
 // A key that the earlier release has imported has no claim.

@@ -16,7 +16,7 @@ The new test builds both worlds, compares what the member can see, and shows tha
 | [L964](../bugs/L964.md) | No program controls the copier, but a layout in which nothing moves towards the end serves every earlier size | [Fixed](vault-by-age.md) |
 | [S1891](../bugs/S1891.md) | The harm is a spec that changes, and a pool's cannot | Fixed where the pool's definition has a genesis time. Otherwise the peers' clocks now show it, and the rest is S1343 |
 | [S1343](../bugs/S1343.md), for one member alone | Its peers' clocks show the truth, and were asked only before a new plan | [Fixed](peer-clocks.md#found-plans-blocks-and-leaves) |
-| [S1890](../bugs/S1890.md) | A member need not learn that its claim is taken, if it must keep learning that it is not | Stays marked |
+| [S1890](../bugs/S1890.md) | A member need not learn that its claim is taken, if it must keep learning that it is not | Fixed in [another way](no-override.md) |
 
 ## A TPM goes only forwards
 

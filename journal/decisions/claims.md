@@ -13,6 +13,8 @@ So the whole key writes a claim there. `model/chainlog/claims.go` has the search
 | What does `--risk-slashing` release? | For each key in its file, the one claim that the command first read | Any claim: two such commands would take the key from each other, and both deal |
 | The notes beside keystores | Read and removed, never written | Deleting them all: a key that `943b0e31` has imported has no claim. Writing them too: that refuses imports from read-only folders, and adds only a guard against a later import by the earlier program |
 
+`--risk-slashing` has since [ceased to release anything](no-override.md).
+
 **Costs.** A first import waits for finality twice, in place of once. The loser of a race keeps an open mandate until `pool discard`.
 
 **Limits.** A command believes its own execution node. The earlier release's program neither reads nor writes claims. Members do not read them, so an owner with a program of its own can still import a key twice.

@@ -10,7 +10,7 @@ A model that wrote none of these rules tried them on loopback, on four shared co
 | `pool upgrade` advises `pool resume` after the delay. That raised the version, but wrote no record that v0.3.1 cannot read, so nobody sealed until some later record | Fixed: the command that confirms the version writes it |
 | Any command with the guardian raised the version with no roll call, though an operator of v0.3.1 may have come during the delay | Fixed: the version waits, and the command says why. An admission that is confirmed in the same batch is still not asked; it has no seat yet |
 | By reading: a snapshot that begins a slot or signs a booked block *before* it notices keeps, by its note, leaves that its original has used. Earlier its start dropped them all | The rule stays, and [Safety](../../docs/safety.md#snapshots) says so. Such a snapshot was Byzantine already, but only until it noticed |
-| `pool add` admits an operator of v0.3.1 to a log of version 2. A move to it pays for its mandate, and then blames that operator's execution node | Left. Its own status says to upgrade, and so does `serve` in a new pool |
+| `pool add` admits an operator of v0.3.1 to a log of version 2. A move to it pays for its mandate, and then blames that operator's execution node | Fixed later: `pool add` refuses it, and `pool upgrade` waits for one whose admission waits |
 
 ## The seal
 

@@ -185,6 +185,7 @@ func TestImports(t *testing.T) {
 		"releasesUnused": {func(m *imports) { m.releasesUnused = true }, oneCommittee},
 		"releasesOnHead": {func(m *imports) { m.releasesOnHead = true }, oneCommittee},
 		"reusesClaim":    {func(m *imports) { m.reusesClaim = true }, oneCommittee},
+		"overrides":      {func(m *imports) { m.overrides = true }, oneCommittee},
 		"twoImports":     {func(m *imports) { m.twoImports = true }, oneCommittee},
 	} {
 		m := rules

@@ -31,6 +31,7 @@ type imports struct {
 	releasesOnHead bool // a command stops and releases a claim that only the head has
 	noVoidClaim    bool // a stop needs an import before it
 	reusesClaim    bool // the fold takes an import for a claim that it has stopped
+	overrides      bool // a command releases another pool's final claim, on its owner's word that that pool is lost
 	twoImports     bool // the fold takes a further import as a first one, as a forked log does
 
 	repeatClaimsNothing    bool // an import claims no key that its pool has already
@@ -132,7 +133,7 @@ func (m imports) commandSteps(s importState, c cell, step stepper[importState]) 
 	if stopped && imported {
 		step(func(s *importState) { s.certified |= mine }, "the members of pool %d certify the stop of claim %d", c.holder, c.count)
 	}
-	ended := stopped && (!imported || s.certified&mine != 0 || m.releasesEarly) || m.releasesUnused && !imported
+	ended := stopped && (!imported || s.certified&mine != 0 || m.releasesEarly) || m.releasesUnused && !imported || m.overrides
 	if ended && c.count < m.counts {
 		step(func(s *importState) { s.releases |= 1 << c.count }, "a command signs the release of claim %d", c.count)
 	}

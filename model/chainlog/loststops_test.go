@@ -12,3 +12,11 @@ func TestAMigrationWhoseLogLacksAStop(t *testing.T) {
 		{forgetsVotes: true}:   notAfterAVote,
 	})
 }
+
+func TestAnImportThatAMigrationHasLeftOut(t *testing.T) {
+	expectAll(t, dealtAgain, map[leftOuts]string{
+		{asksOnlyNoted: true}:   oneCommittee,
+		{twoUnproved: true}:     oneCommittee,
+		{anyReleaseStops: true}: oneCommittee,
+	})
+}

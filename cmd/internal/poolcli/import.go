@@ -1,17 +1,14 @@
 package poolcli
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -32,7 +29,7 @@ If the operators have refused the key, stop the other client and import the key 
 An import that fails or is interrupted may still sign: finish it, or use ` + "`splitkey pool stop`" + `, before any other
 client runs the key.
 The command first claims each new key on the chain, and deals once that is final. So no other pool can import the key
-until ` + "`splitkey pool stop`" + ` has released it here.
+until ` + "`splitkey pool stop`" + ` has released it here, and no flag overrides that.
 ` + aboutKeystoreFolders,
 		Example: "  splitkey pool import validator_keys/keystore-*.json --history history.json\n" +
 			"  splitkey pool import validators --keystore-password-file secrets --history history.json",
@@ -50,11 +47,9 @@ until ` + "`splitkey pool stop`" + ` has released it here.
 		"the first epoch in which they may sign (default: as soon as the doppelganger check has passed)")
 	size := cmd.Flags().Int("size", 4, "the size of their committees: 4, 7, 10 or 13")
 	cli.Check(cmd, "size", func() error { return checkSizes(*size) })
-	// Takes keys from a pool that can no longer release them. Off, since a key that the other pool still signs for gets
-	// slashed. Set it only if that pool's shares are gone for good. Its gain was not measured: journal/decisions/claims.md.
-	stuck := cmd.Flags().String("risk-slashing", "",
-		"a `FILE` of validators' keys whose claims are stuck with a pool that you know can never sign for them; "+
-			"each of which that is wrong gets SLASHED")
+	// Scripts for v0.3.1 may give it with keys that need no override: journal/decisions/no-override.md.
+	risked := cmd.Flags().String("risk-slashing", "", "a `FILE` that v0.3.1 reads")
+	cmd.Flags().Lookup("risk-slashing").Hidden = true
 	validatorOptionFlags(cmd, &options)
 	names := committeeFlag(cmd)
 	cmd.MarkFlagsOneRequired("history", "no-history")
@@ -64,13 +59,16 @@ until ` + "`splitkey pool stop`" + ` has released it here.
 		if len(*history) == 0 && !*noHistory || slices.Contains(*history, "") {
 			return cli.Usage.Errorf("name the keys' history with --history")
 		}
+		if *risked != "" {
+			cmd.PrintErrln("--risk-slashing overrides nothing any more: a key is imported only if no other committee can sign with it.")
+		}
 		return o.withOperators(cmd, *names, func(ctx context.Context, p openPool, members []cluster.OperatorID) error {
 			options.Committee = members
 			keys, keystores, err := p.decrypt(ctx, paths, *passwords, *history)
 			if err != nil {
 				return err
 			}
-			if err := cmp.Or(markStuckClaims(keys, *stuck), p.Folder().CheckKeystores(keystores, publicKeysOf(keys))); err != nil {
+			if err := p.Folder().CheckKeystores(keystores, publicKeysOf(keys)); err != nil {
 				return err
 			}
 			cmd.PrintErrln("If this command is interrupted, finish it or use `splitkey pool stop` before any other client runs these keys.")
@@ -110,33 +108,6 @@ func (p openPool) checkKeptImports() error {
 		cli.Say(p.cmd, "WARNING: The pool keeps %s, and signs for each. Only %s.", cli.Counted(len(kept), "imported key"), advice)
 	}
 	return err
-}
-
-// markStuckClaims marks the keys that the file of --risk-slashing lists, if there is one.
-func markStuckClaims(keys []coordinator.WholeKey, path string) error {
-	if path == "" {
-		return nil
-	}
-	text, err := typed.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("--risk-slashing: %w", err)
-	}
-	listed, err := parseKeys([]string{string(text)})
-	if err != nil {
-		return fmt.Errorf("%s must hold nothing but validators' public keys, one on each line", path)
-	}
-	unmatched := map[tbls.PublicKey]bool{}
-	for _, key := range listed {
-		unmatched[key] = true
-	}
-	for i, key := range publicKeysOf(keys) {
-		keys[i].StuckClaim = unmatched[key]
-		delete(unmatched, key)
-	}
-	if at := slices.IndexFunc(listed, func(key tbls.PublicKey) bool { return unmatched[key] }); at >= 0 {
-		return fmt.Errorf("%s lists %v, which none of the keystores has; nothing was changed", path, listed[at])
-	}
-	return nil
 }
 
 func sayImported(cmd *cobra.Command, validators string, outcome *report.Outcome) {

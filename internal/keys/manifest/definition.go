@@ -94,7 +94,7 @@ func (d PoolDefinition) ID() Digest { return SignedDigest(poolDefinitionFormat, 
 
 // WithLatestFold returns a new definition with the latest version of the log, if each of its operators says that it reads that.
 func (d PoolDefinition) WithLatestFold() PoolDefinition {
-	if !d.HasOldLog() && !slices.ContainsFunc(d.Operators, func(r OperatorRecord) bool { return r.Unknown != readsFold2 }) {
+	if !d.HasOldLog() && !slices.ContainsFunc(d.Operators, func(r OperatorRecord) bool { return !r.ReadsLatestFold() }) {
 		d.FoldVersion = FoldVersion
 	}
 	return d

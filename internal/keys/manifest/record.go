@@ -89,6 +89,9 @@ func (r OperatorRecord) OfThisBuild() OperatorRecord {
 	return r
 }
 
+// ReadsLatestFold reports whether the record says so. The operator of an older record may have upgraded since.
+func (r OperatorRecord) ReadsLatestFold() bool { return r.Unknown == readsFold2 }
+
 // Sign returns the record with its identity and signature filled in. A record with no id gets one that is derived from the identity.
 func (r OperatorRecord) Sign(identity ed25519.PrivateKey) (OperatorRecord, error) {
 	r.Original = "" // a new signature is on this build's version

@@ -2,7 +2,8 @@
 // side by side see nothing. So each imported key has one claim on the chain, which only its whole key can write.
 //
 // A pool deals a key's first import only once it holds that claim for good, and releases it only once it can never sign
-// for the key again. Nothing is kept on disk: a command that is killed reads the claims again, and sends what they lack.
+// for the key again. No pool releases another's claim: members that are lost look just like members that are cut off.
+// Nothing is kept on disk: a command that is killed reads the claims again, and sends what they lack.
 // model/chainlog has the search.
 //
 // A pool may have a key from before claims, and lack the whole key. It then writes the members' claim, under a key that
@@ -40,7 +41,6 @@ type Key struct {
 	members wallet.Key // of the members' claim
 	ours    anchor.Holder
 	reading
-	stuck reading // another pool's, which the owner has told us to release
 }
 
 // reading is a key's claims at one block.
@@ -75,30 +75,16 @@ func (k *Key) Address() duty.Address {
 // Ours reports whether this pool holds the claim.
 func (k *Key) Ours() bool { return k.claim.Holder == k.ours }
 
-// Taken reports whether another pool holds the claim, and the owner has not called it stuck.
-func (k *Key) Taken() bool { return k.claim.Held() && !k.Ours() && k.reading != k.stuck }
-
-// CallStuck has Take release the claim that another pool holds now, and reports whether there is one.
-// It covers no later claim, so that two such commands cannot both get the key.
-func (k *Key) CallStuck() bool {
-	if !k.Taken() {
-		return false
-	}
-	k.stuck = k.reading
-	return true
-}
+// Taken reports whether another pool holds the claim.
+func (k *Key) Taken() bool { return k.claim.Held() && !k.Ours() }
 
 // Goal returns the claims that a key still lacks, in their order.
 type Goal func(*Key) []anchor.Claim
 
 // Take is the goal of an import. It gives up a key that is Taken.
 func Take(k *Key) []anchor.Claim {
-	switch {
-	case k.own.Holder == k.ours || k.Taken():
+	if k.own.Holder == k.ours || k.Taken() {
 		return nil
-	case k.own.Held():
-		released := k.own.Next(anchor.Holder{})
-		return []anchor.Claim{released, released.Next(k.ours)}
 	}
 	return []anchor.Claim{k.own.Next(k.ours)}
 }

@@ -12,6 +12,10 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/claims"
 )
 
+// stakeComesAnyway is the way on for a key that some other committee may hold. It needs nothing of that committee.
+const stakeComesAnyway = "Bring the stake here with `splitkey pool request consolidate --outside`, " +
+	"or exit the validator with its keystore. Neither can be slashed"
+
 // claiming is the claims that an import needs.
 type claiming struct {
 	book *claims.Book
@@ -31,14 +35,13 @@ func (c *command) planClaims(all []importing) (claiming, error) {
 	}
 	plan := claiming{book: book}
 	for i, k := range keys {
-		isStuck := all[i].stuckClaim && k.CallStuck()
 		if k.Taken() {
 			return plan, fmt.Errorf("validator %v: %w, so nothing was imported. Take it back there with `splitkey pool stop`, "+
-				"which releases the claim. Only if that pool is lost for good, see --risk-slashing", k.Public, claims.ErrTaken)
+				"which releases the claim. If that pool is lost, no flag overrides it. %s", k.Public, claims.ErrTaken, stakeComesAnyway)
 		}
 		// Only a switch shows that our claim is final.
 		first := c.FinalState().Validator(all[i].validatorID).Generation(0)
-		if isStuck || first == nil || first.OfOldLog() || !k.Ours() {
+		if first == nil || first.OfOldLog() || !k.Ours() {
 			plan.keys = append(plan.keys, k)
 		}
 	}

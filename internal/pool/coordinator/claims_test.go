@@ -258,33 +258,6 @@ func TestAPoolGoesOnAfterTheStopOfAKeyThatItNeverHad(t *testing.T) {
 	})
 }
 
-func TestAStuckClaimIsReleasedOnlyOnTheOwnersWord(t *testing.T) {
-	withRival(t, func(r rivals) {
-		r.claimOnly()
-		r.refused("--risk-slashing", errorOf(r.importInto(r.Context(), r.other)))
-		r.keys[0].StuckClaim = true
-		r.done(r.importInto(r.Context(), r.other))
-		r.equal("the claim", r.claim(), claimOf(r.other, 3))
-		r.keys[0].StuckClaim = false
-		r.refused(isTaken, errorOf(r.importInto(r.Context(), r.pool)))
-	})
-}
-
-func TestTheOwnersWordCoversNoLaterClaim(t *testing.T) {
-	withRival(t, func(r rivals) {
-		r.write(anchor.Claim{Count: 1, Holder: anchor.Holder{1}})
-		r.pass(1)
-		r.keys[0].StuckClaim = true
-		r.at("sending the claims", 1, func() {
-			r.write(anchor.Claim{Count: 2})
-			r.write(anchor.Claim{Count: 3, Holder: anchor.Holder{2}})
-			time.Sleep(slotLength)
-		})
-		r.fails(isTaken, must(r.importInto(r.Context(), r.pool)))
-		r.equal("dealt", r.dealt(), []id{})
-	})
-}
-
 // A released claim stands for a key from before there were claims.
 func TestAKeyThatIsImportedAlreadyGetsAClaim(t *testing.T) {
 	withRival(t, func(r rivals) {

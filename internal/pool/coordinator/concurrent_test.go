@@ -50,30 +50,19 @@ func TestAStopDoesNotCallAKeyFreeThatAnotherPoolHasClaimed(t *testing.T) {
 
 // A release names only its count. After a reorg, anybody could send it against another pool's claim.
 func TestNoReleaseIsSignedOfAClaimThatIsNotFinal(t *testing.T) {
-	for name, release := range map[string]func(rivals){
-		"after a stop": func(r rivals) { r.release() },
-		"a stuck one": func(r rivals) {
-			r.keys[0].StuckClaim = true
-			r.done(r.importInto(r.Context(), r.other))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withRival(t, func(r rivals) {
-				r.ok(r.pool.ReadLog(r.Context()))
-				r.write(claimOf(r.pool, 1))
-				time.Sleep(slotLength)
-				r.at("waiting for finality", 1, func() { r.ledger.Reorg(4, true) })
-				r.stop()
-				r.equal("the claim after the reorg", r.claim(), anchor.Claim{})
-				r.write(claimOf(r.pool, 1)) // its transaction is included again
-				time.Sleep(slotLength)
+	withRival(t, func(r rivals) {
+		r.ok(r.pool.ReadLog(r.Context()))
+		r.write(claimOf(r.pool, 1))
+		time.Sleep(slotLength)
+		r.at("waiting for finality", 1, func() { r.ledger.Reorg(4, true) })
+		r.stop()
+		r.equal("the claim after the reorg", r.claim(), anchor.Claim{})
+		r.write(claimOf(r.pool, 1)) // its transaction is included again
+		time.Sleep(slotLength)
 
-				r.at("sending the claims", 1, func() { r.equal("the final claim", r.claim(), claimOf(r.pool, 1)) })
-				r.other.Progress = r.pool.Progress
-				release(r)
-			})
-		})
-	}
+		r.at("sending the claims", 1, func() { r.equal("the final claim", r.claim(), claimOf(r.pool, 1)) })
+		r.release()
+	})
 }
 
 // Whoever sees a signed call can send it, and a node sees each call whose gas it is asked for.

@@ -71,23 +71,6 @@ func (c *command) readOldLog(ctx context.Context, end manifest.Digest, others []
 	return c.log.Rebase(c.oldLog.Entries)
 }
 
-// checkNoneDropped fails if a takeover from before the migration may have dropped the import of one of some keys.
-func (c *command) checkNoneDropped(keys map[tbls.PublicKey]bool) error {
-	if len(keys) == 0 || !c.Definition().HasOldLog() {
-		return nil
-	}
-	entries, err := c.log.OldLog()
-	if err != nil || !slices.ContainsFunc(entries, func(e poollog.Decided) bool { return e.Takeover() != nil }) {
-		return err
-	}
-	c.Progress("asking the former witnesses", 0, 1)
-	old, err := migration.Read(c.ctx, c.Definition(), c.readerOf, c.State().OldEnd, entries)
-	if err != nil {
-		return err
-	}
-	return old.CheckNoneDropped(c.ctx, c.folder.Store, keys)
-}
-
 // readerOf returns a caller of some operators, with the key of those who may only read.
 func (p *Pool) readerOf(operators manifest.Roster) calls.Caller {
 	caller := p.Caller()

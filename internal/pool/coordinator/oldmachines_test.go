@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -264,23 +263,5 @@ func TestAScheduleThatIsOwedFromBeforeTheMigrationIsBroughtBack(t *testing.T) {
 		p.Execution = chain.Connect(t.Context(), poolsNode)
 		w.ok(errorOf(p.SetPolicy(t.Context(), 0, newGraffiti)))
 		w.equal("the later policy", p.State().PolicyAt(manifest.Digest{}, later).FeeRecipient, scheduled)
-	})
-}
-
-func TestAKeyThatOnlyAnOldNoteShowsAsDealtIsNotImportedAgain(t *testing.T) {
-	text := string(must(os.ReadFile(released.Unpack(t, "943b0e31").Path("pool", "dealt-imports.json"))))
-	inWorld(t, 4, func(w *world) {
-		keys := wholeKeys(1)
-		for field, value := range map[string]any{"pool_id": w.pool.State().Pool, "pubkey": keys[0].Secret.PublicKey()} {
-			text = regexp.MustCompile(`"`+field+`": "\w+"`).ReplaceAllString(text, fmt.Sprintf(`%q: "%v"`, field, value))
-		}
-		for _, note := range []string{w.path("guardian.dealt-imports.json"), w.path("pool", "dealt-imports.json")} {
-			w.ok(os.WriteFile(note, []byte(text), 0o600))
-			w.refused(note+" says", errorOf(w.importKeys(keys)))
-		}
-		w.equal("records", w.laneLength(), 0)
-		w.done(w.importKeys(wholeKeys(1)))
-		keys[0].StuckClaim = true
-		w.done(w.importKeys(keys))
 	})
 }

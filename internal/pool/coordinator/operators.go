@@ -83,7 +83,14 @@ func (p *Pool) Add(ctx context.Context, records ...manifest.OperatorRecord) erro
 		logged, known := c.State().Operators[r.ID]
 		return known && r.Sequence > logged.Sequence
 	}))
-	if err := c.order(func() ([]mandate.Order, error) { return c.admissions(records) }); err != nil {
+	err := c.order(func() ([]mandate.Order, error) {
+		strangers, err := c.strangersAmong(records)
+		if err == nil && c.State().Version == poolstate.Version {
+			err = c.checkNewcomersUpgraded(strangers)
+		}
+		return []mandate.Order{{Admit: strangers}}, err
+	})
+	if err != nil {
 		return err
 	}
 	return c.confirmSoon(func(w poolstate.Waiting) bool {
@@ -93,8 +100,8 @@ func (p *Pool) Add(ctx context.Context, records ...manifest.OperatorRecord) erro
 	})
 }
 
-// admissions returns the order for those of some operators that are not admitted, and do not wait for that.
-func (p *Pool) admissions(records []manifest.OperatorRecord) ([]mandate.Order, error) {
+// strangersAmong returns those of some operators that are not admitted, and do not wait for that.
+func (p *Pool) strangersAmong(records []manifest.OperatorRecord) ([]manifest.OperatorRecord, error) {
 	roster, waiting := maps.Clone(p.State().Operators), p.waitingForAdmission()
 	for _, record := range slices.Concat(waiting, records) {
 		if err := roster.CheckFree(record); err != nil {
@@ -109,7 +116,7 @@ func (p *Pool) admissions(records []manifest.OperatorRecord) ([]mandate.Order, e
 			strangers = append(strangers, record)
 		}
 	}
-	return []mandate.Order{{Admit: strangers}}, nil
+	return strangers, nil
 }
 
 func (p *Pool) waitingForAdmission() (records []manifest.OperatorRecord) {

@@ -3,9 +3,12 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 )
@@ -46,6 +49,31 @@ func (c *command) checkAllUpgraded() error {
 	if len(names) > 0 {
 		return fmt.Errorf("%s run an earlier release or do not answer, so the log keeps its version. An earlier release could read it "+
 			"no further: have them upgrade, or retire them with `splitkey pool replace`", strings.Join(names, ", "))
+	}
+	return c.checkNewcomersUpgraded(c.waitingForAdmission())
+}
+
+// checkNewcomersUpgraded fails if an operator that is to be admitted may be unable to read the log's latest version.
+// One whose record is from an earlier release must say so itself.
+func (c *command) checkNewcomersUpgraded(records []manifest.OperatorRecord) error {
+	asked := manifest.Roster{}
+	for _, record := range records {
+		if !record.ReadsLatestFold() {
+			asked[record.ID] = record
+		}
+	}
+	conns := c.readerOf(asked).Connect(c.ctx, nil)
+	defer conns.Close()
+	ids := slices.Sorted(maps.Keys(asked))
+	conns.RollCall(ids)
+	if ids = slices.DeleteFunc(ids, conns.Versions().IsUpgraded); len(ids) > 0 {
+		id := ids[0]
+		why := "runs an earlier release"
+		if err := conns.Results()[id]; err != nil {
+			why = fmt.Sprintf("has a record from an earlier release, and does not answer (%v)", err)
+		}
+		return fmt.Errorf("%s %s. An earlier release cannot read version %d of the pool's log: have that operator upgrade, "+
+			"serve the pool and run, and try again", asked[id].Name, why, poolstate.Version)
 	}
 	return nil
 }

@@ -37,3 +37,34 @@ func TestAnyCommandThatRaisesTheLogShutsOldReadersOut(t *testing.T) {
 		w.equal("records", w.laneLength(), records)
 	})
 }
+
+func TestNoOperatorOfAnEarlierReleaseIsAdmittedToAnUpgradedLog(t *testing.T) {
+	shape{operators: 4, strangers: 2}.run(t, func(w *world) {
+		w.ok(w.pool.Upgrade(w.Context()))
+		time.Sleep(poolDelay)
+		w.done(w.pool.Resume(w.Context()))
+		records := w.laneLength()
+		w.greetAsV031(5)
+		w.refused("op5 runs an earlier release", w.pool.Add(w.Context(), w.records(5, 6)...))
+		w.greetAsV031()
+		w.nodes[6].kill()
+		w.refused("op6 has a record from an earlier release, and does not answer", w.pool.Add(w.Context(), w.records(5, 6)...))
+		w.equal("records", w.laneLength(), records)
+
+		w.ok(w.pool.Add(w.Context(), w.nodes[5].record, must(w.nodes[6].record.OfThisBuild().Sign(w.nodes[6].identity))))
+		w.equal("waiting mandates", len(w.pool.Waiting()), 1)
+	})
+}
+
+func TestTheLogIsNotRaisedBesideAnOutdatedOperatorWhoseAdmissionWaits(t *testing.T) {
+	shape{operators: 4, strangers: 1}.run(t, func(w *world) {
+		w.greetAsV031(5)
+		w.ok(w.pool.Upgrade(w.Context()))
+		time.Sleep(poolDelay / 2)
+		w.ok(w.pool.Add(w.Context(), w.nodes[5].record))
+		time.Sleep(poolDelay / 2)
+		w.done(w.pool.Resume(w.Context()))
+		w.equal("the version", w.pool.State().Version, uint32(1))
+		w.refused("op5 runs an earlier release", w.pool.Unread().Unconfirmed)
+	})
+}

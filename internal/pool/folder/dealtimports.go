@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,10 +32,11 @@ type dealtImport struct {
 	Members   manifest.Committee `codec:"3,members"` // to whom it was dealt
 }
 
-// CheckNeverDealt fails if this pool has dealt, before its migration, one of some keys of which the log has no shares.
-func (f *Folder) CheckNeverDealt(keys map[tbls.PublicKey]bool, guardianFiles []string) error {
+// DealtBefore looks for those of some keys that this pool has dealt before its migration. It says which note shows the
+// first, or returns "", and returns the members of them all.
+func (f *Folder) DealtBefore(keys map[tbls.PublicKey]bool, guardianFiles []string) (why string, members []manifest.Member, _ error) {
 	if len(keys) == 0 {
-		return nil
+		return "", nil, nil
 	}
 	paths := []string{f.Path(dealtImportsFile)}
 	for _, file := range guardianFiles {
@@ -48,15 +50,15 @@ func (f *Folder) CheckNeverDealt(keys map[tbls.PublicKey]bool, guardianFiles []s
 			continue
 		}
 		if err != nil {
-			return fmt.Errorf("%w; remove it only if `splitkey pool status` lists every key that this pool has imported", err)
+			return "", nil, fmt.Errorf("%w; remove it only if `splitkey pool status` lists every key that this pool has imported", err)
 		}
 		for _, dealt := range noted.Imports {
 			if dealt.Pool == f.Pool && keys[dealt.PublicKey] {
-				return fmt.Errorf("validator %v was dealt to the operators %v, as %s says, and the log lacks that. So nothing was "+
-					"imported: A KEY WITH TWO COMMITTEES GETS SLASHED. Only if you are sure that they have no shares of it, "+
-					"see --risk-slashing", dealt.PublicKey, dealt.Members.IDs(), path)
+				why = cmp.Or(why, fmt.Sprintf("validator %v was dealt to the operators %v, as %s says, and the log lacks that",
+					dealt.PublicKey, dealt.Members.IDs(), path))
+				members = append(members, dealt.Members...)
 			}
 		}
 	}
-	return nil
+	return why, members, nil
 }

@@ -3,6 +3,7 @@ package migration
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,31 +23,50 @@ type dropped struct {
 	told    map[manifest.Member]bool // the operators that have shown all of theirs
 }
 
+// ErrUnseenImports says that nobody can tell which keys a takeover has dropped, or who holds them.
+var ErrUnseenImports = errors.New("a takeover may have dropped imports that only the witnesses before it know")
+
+// DroppedError says that a takeover has dropped a key's import, and that all dropped entries have been seen.
+type DroppedError struct {
+	Doubt
+	Operators []manifest.Member // those that the dropped entries admit
+}
+
+func (e *DroppedError) Error() string { return fmt.Sprintf("validator %v: %s", e.Key, e.Why) }
+
 // CheckNoneDropped fails if a takeover may have dropped the import of one of some keys that the lane lacks. Such a key
 // has members, and no claim.
 //
 // 2f+1 witnesses have voted for each entry, so among any 2f+1 of them an honest one has kept it. Only their answers end
 // the doubt: a retirement says nothing about what they had decided.
 func (l *OldLog) CheckNoneDropped(ctx context.Context, s *store.Store, keys map[tbls.PublicKey]bool) error {
-	const refusal = "So nothing was imported: A KEY WITH TWO COMMITTEES GETS SLASHED. " +
-		"Only for keys of which you are sure that no operator has shares, see --risk-slashing"
 	d, err := l.readDropped(ctx, s)
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
-	for _, doubt := range d.doubts {
-		if keys[doubt.Key] {
-			return fmt.Errorf("validator %v: %s. %s", doubt.Key, doubt.Why, refusal)
-		}
-	}
 	for _, witnesses := range l.formerWitnesses(d.entries) {
 		unheard := slices.DeleteFunc(slices.Clone(witnesses), func(m manifest.Member) bool { return d.told[m] })
 		if len(unheard) > witnesses.F() {
-			return fmt.Errorf("a takeover may have dropped imports that only the witnesses before it know, "+
-				"and of those the operators %v do not answer. %s", unheard.IDs(), refusal)
+			return fmt.Errorf("%w, and of those the operators %v do not answer", ErrUnseenImports, unheard.IDs())
+		}
+	}
+	for _, doubt := range d.doubts {
+		if keys[doubt.Key] {
+			return &DroppedError{doubt, admittedBy(d.entries)}
 		}
 	}
 	return nil
+}
+
+func admittedBy(entries []poollog.Decided) (operators []manifest.Member) {
+	for _, entry := range entries {
+		if entry.Mandate != nil {
+			for _, record := range entry.Mandate.Admit {
+				operators = append(operators, record.Member())
+			}
+		}
+	}
+	return operators
 }
 
 // hearRetired takes the accounts of the operators that Read has left alone. They may have seats on another branch.
