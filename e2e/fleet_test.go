@@ -121,7 +121,9 @@ func (f *fleet) note(what string) { f.Logf("%3.0f s: %s", time.Since(f.began).Se
 func (f *fleet) showLogsOfAFailure() {
 	for _, name := range released.Operators {
 		if log, _ := os.ReadFile(f.path(name + ".log")); f.Failed() {
-			f.Logf("the log of %s ends:\n%s", name, log[max(0, len(log)-3000):])
+			end := max(0, len(log)-3000)
+			warnings := regexp.MustCompile(`.*level=(WARN|ERROR).*`).FindAllString(string(log[:end]), 20)
+			f.Logf("the log of %s warns:\n%s\nand ends:\n%s", name, strings.Join(warnings, "\n"), log[end:])
 		}
 	}
 }
@@ -232,17 +234,21 @@ func (f *fleet) expectNoVotes(signers string, epochs duty.Epoch) {
 func (f *fleet) expectNoneMissed() {
 	f.Helper()
 	var votes, blocks chain.Tally
+	var short []string
 	for i, v := range f.overview().Validators {
 		was := f.counted.Validators[i]
 		if f.stoppedIn != 0 && v.PublicKey.String() == importedKey {
 			v.Attestations.Owed = was.Attestations.Owed + int(f.stoppedIn-1-was.LastAttested)
+		}
+		if v.Attestations.Owed-was.Attestations.Owed != v.Attestations.Landed-was.Attestations.Landed && len(short) < 8 {
+			short = append(short, fmt.Sprintf("validator %d (%v) went from %+v to %+v", v.Index, v.PublicKey, was.Score, v.Score))
 		}
 		votes.Owed, votes.Landed = votes.Owed+v.Attestations.Owed-was.Attestations.Owed, votes.Landed+v.Attestations.Landed-was.Attestations.Landed
 		blocks.Owed, blocks.Landed = blocks.Owed+v.Proposals.Owed-was.Proposals.Owed, blocks.Landed+v.Proposals.Landed-was.Proposals.Landed
 	}
 	f.note(fmt.Sprintf("%d of %d attestations have landed, and %d of %d blocks", votes.Landed, votes.Owed, blocks.Landed, blocks.Owed))
 	if votes.Owed == 0 || votes.Landed != votes.Owed {
-		f.Error("want every attestation")
+		f.Errorf("want every attestation since epoch %d, but\n%s", f.counted.Epoch, strings.Join(short, "\n"))
 	}
 }
 
