@@ -135,6 +135,8 @@ type (
 	ReadClocks struct{}
 	// SavePlans asks for the slashing store to be committed, as a Sign does.
 	SavePlans struct{ Number uint64 }
+	// SaveAhead asks for such a commit too, for the records of the slot's attestations. It needs no answer.
+	SaveAhead struct{}
 	// LimitAnswer answers the SetSigningLimit or CheckSigningLimit of the same Step.
 	LimitAnswer struct {
 		Err error
@@ -152,6 +154,7 @@ type (
 func (Fetch) IsAction()       {}
 func (ReadClocks) IsAction()  {}
 func (SavePlans) IsAction()   {}
+func (SaveAhead) IsAction()   {}
 func (LimitAnswer) IsAction() {}
 func (Sign) IsAction()        {}
 func (Submit) IsAction()      {}

@@ -97,6 +97,25 @@ func (e *Engine) beginSlot(number duty.Slot) {
 	}
 	e.inbox.dropInstances(func(id wire.Instance) bool { return id.Slot != number })
 	e.passMilestone()
+	e.slot.expectAttestations()
+}
+
+// expectAttestations has the records of the slot's attestations synced while we wait for its block.
+// Not so if that block is ours, since it would wait for the disk behind them.
+func (s *slot) expectAttestations() {
+	var attesters []*cluster.Validator
+	for _, d := range s.roster.duties[s.number] {
+		if d.Kind == duty.KindProposal {
+			attesters = nil
+			break
+		}
+		if v := s.roster.validatorOf(d); d.Kind == duty.KindAttestation && v != nil {
+			attesters = append(attesters, v)
+		}
+	}
+	if s.cfg.Guard.Expect(s.number, attesters) {
+		s.step.Do(SaveAhead{})
+	}
 }
 
 // passMilestone drops what is due and undone, and takes up what has opened.

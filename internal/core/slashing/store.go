@@ -37,6 +37,8 @@ type Store struct {
 	table    table
 	staged   []entry
 	stamping stamping
+	ahead    map[entry]bool // staged or in the log, though the table may lack them: see ahead.go
+	aheadFor duty.Slot
 
 	writer  sync.Mutex // taken before memory
 	log     disk.File  // nil unless all in the file is known to be durable
@@ -169,7 +171,7 @@ func (s *Store) stage(e entry) {
 }
 
 func (s *Store) stageLocked(e entry) {
-	if merged, changed := s.table.merge(e); changed {
+	if merged, changed := s.table.merge(e); changed && !s.ahead[merged] {
 		s.staged = append(s.staged, merged)
 	}
 }
@@ -225,6 +227,7 @@ func (s *Store) unwritten(growth int) (entries []entry, whole bool, _ stamping) 
 	defer s.memory.Unlock()
 	whole = s.log == nil || s.outgrows(growth)
 	if entries, s.staged = s.staged, nil; whole {
+		s.ahead = nil // the new log will lack them
 		return slices.Clone(s.table.entries), true, s.stamping
 	}
 	return entries, false, s.stamping

@@ -165,6 +165,8 @@ func (d *Driver) perform(action engine.Action) {
 		}
 	case engine.SavePlans:
 		d.writes.push(write{save: &a})
+	case engine.SaveAhead:
+		d.writes.push(write{})
 	case engine.Sign:
 		for one := range slices.Chunk(a.Requests, 1) {
 			d.noteAgreement(one[0].Duty.Kind)

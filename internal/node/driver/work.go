@@ -36,7 +36,7 @@ type queues struct {
 }
 
 // write is work that needs an fsync of the slashing store: signatures, or plans to save.
-// An empty write only saves the notes of new shares.
+// An empty write only saves the notes of new shares, and the records that can go ahead.
 type write struct {
 	requests []slashing.SignRequest
 	save     *engine.SavePlans
