@@ -4,16 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"strings"
-
-	"github.com/attestantio/go-eth2-client/api/v1/fulu"
-	"github.com/attestantio/go-eth2-client/spec/electra"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // This file takes another proposer's block from one node, and gives it to another whose gossip is late.
+
+const offsetSize = 4 // in SSZ
 
 var (
 	// ErrOtherBlock says that a block was not sent to the node, since it is not the one that was wanted.
@@ -36,7 +34,7 @@ func (c *Client) BlockToHandOn(ctx context.Context, slot duty.Slot, root duty.Ro
 		return nil, n.failed(r, errors.New("the answer is no SSZ"))
 	}
 	if !chain.RulesAt(slot).SeparatePayload {
-		_, err = withoutBlobs(signed)
+		err = checkNoBlobs(signed)
 	}
 	return signed, err
 }
@@ -57,13 +55,10 @@ func (c *Client) HandBlock(ctx context.Context, slot duty.Slot, parent duty.Root
 	}
 	if !chain.RulesAt(slot).SeparatePayload {
 		r.path = "/eth/v2/beacon/blocks?broadcast_validation=consensus" // a Prysm from before Gloas checks nothing for less
-		contents, err := withoutBlobs(signed)
-		if err != nil {
+		if err := checkNoBlobs(signed); err != nil {
 			return err
 		}
-		if r.body, err = contents.MarshalSSZ(); err != nil {
-			return err
-		}
+		r.body = asContents(signed)
 	}
 	if err := c.preferred().post(ctx, r); err != nil && !saysItHas(err) {
 		return err
@@ -86,14 +81,39 @@ func isChildOf(signed []byte, slot duty.Slot, parent duty.Root) bool {
 	return err == nil && start.Slot == slot && start.Parent == parent
 }
 
-// withoutBlobs returns a signed block from before Gloas in the form in which it is published.
-func withoutBlobs(signed []byte) (*fulu.SignedBlockContents, error) {
-	block := new(electra.SignedBeaconBlock)
-	if err := block.UnmarshalSSZ(signed); err != nil {
-		return nil, fmt.Errorf("block: %w", err)
+// checkNoBlobs reads only the offsets that lead to the commitments of a signed block from before Gloas. To parse the
+// whole block takes milliseconds, in the slot's busiest moment, and the node will do that anyway.
+func checkNoBlobs(signed []byte) error {
+	const (
+		bodyOffsetAt  = 8 + 8 + 32 + 32 // in a block: after its slot, proposer, parent and state
+		firstOffsetAt = 96 + 72 + 32    // in a body: after its reveal, eth1 data and graffiti
+	)
+	isWhole := true
+	offsetAt := func(at int64) int64 {
+		if isWhole = isWhole && at >= 0 && at+offsetSize <= int64(len(signed)); !isWhole {
+			return 0
+		}
+		return int64(binary.LittleEndian.Uint32(signed[at:]))
 	}
-	if len(block.Message.Body.BlobKZGCommitments) > 0 {
-		return nil, errHasBlobs
+	block := offsetAt(0)
+	body := block + offsetAt(block+bodyOffsetAt)
+	fixedEnd := body + offsetAt(body+firstOffsetAt)
+	commitments, requests := offsetAt(fixedEnd-2*offsetSize), offsetAt(fixedEnd-offsetSize) // the body's last two fields
+	switch {
+	case !isWhole:
+		return errors.New("the block is cut short")
+	case commitments != requests:
+		return errHasBlobs
 	}
-	return &fulu.SignedBlockContents{SignedBlock: block}, nil
+	return nil
+}
+
+// asContents returns a signed block from before Gloas as it is published: with no proofs and no blobs.
+func asContents(signed []byte) []byte {
+	const start = 3 * offsetSize
+	contents := make([]byte, 0, start+len(signed))
+	for _, offset := range []int{start, start + len(signed), start + len(signed)} {
+		contents = binary.LittleEndian.AppendUint32(contents, uint32(offset))
+	}
+	return append(contents, signed...)
 }

@@ -1,10 +1,13 @@
 package beacon
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/attestantio/go-eth2-client/api/v1/fulu"
 	"github.com/attestantio/go-eth2-client/spec/altair"
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/deneb"
@@ -57,13 +60,31 @@ func TestAFellowsErrandThatHangsCostsANodeNoTrust(t *testing.T) {
 	}
 }
 
+func TestAHandedBlocksOffsetsAreReadAsTheLibraryWritesThem(t *testing.T) {
+	signed := bareBlock(3, blockRoot(2))
+	block := new(electra.SignedBeaconBlock)
+	if err := errors.Join(block.UnmarshalSSZ(signed), checkNoBlobs(signed)); err != nil {
+		t.Fatal(err)
+	}
+	if want := ok((&fulu.SignedBlockContents{SignedBlock: block}).MarshalSSZ()); !bytes.Equal(asContents(signed), want) {
+		t.Error("the block would be published in another form than the library's")
+	}
+	block.Message.Body.BlobKZGCommitments = make([]deneb.KZGCommitment, 1)
+	if err := checkNoBlobs(ok(block.MarshalSSZ())); !errors.Is(err, errHasBlobs) {
+		t.Errorf("a block with a blob gives %v", err)
+	}
+	if checkNoBlobs(signed[:500]) == nil {
+		t.Error("a block that ends among its body's offsets passes")
+	}
+}
+
 func FuzzHandedBlock(f *testing.F) {
 	f.Add(bareBlock(3, blockRoot(2)))
 	f.Fuzz(func(t *testing.T, signed []byte) {
 		allocation.Check(t, signed, func() {
 			isChildOf(signed, 3, blockRoot(2))
-			if contents, err := withoutBlobs(signed); err == nil {
-				_, _ = contents.MarshalSSZ()
+			if checkNoBlobs(signed) == nil {
+				asContents(signed)
 			}
 		})
 	})

@@ -15,12 +15,13 @@ const (
 	// mostAsked is how many fellows are asked in a slot. It bounds our memory, and leaves room for all committees' liars.
 	mostAsked = 32
 	// turn is how long a fellow has before we ask the next too.
-	turn = 50 * time.Millisecond
+	// The first has longer, since a busy one needs over 100 ms, and each that we ask sends the whole block.
+	turn, firstTurn = 50 * time.Millisecond, 150 * time.Millisecond
 	// barredSlots is how long we ask nothing of a fellow whose block our node has not taken.
 	barredSlots = 256
 
 	// A node names its new head within eventLag of its answer, unless it was importing the block anyway.
-	eventLag = 100 * time.Millisecond
+	eventLag = 50 * time.Millisecond
 	// We wait for gossip for shortPatience once that has overtaken a fellow, and for up to longPatience beside a slow node.
 	shortPatience = 100 * time.Millisecond
 	longPatience  = time.Second
@@ -29,8 +30,9 @@ const (
 // asking is what we remember from slot to slot.
 type asking struct {
 	errand      *errand
-	patience    time.Duration // how long after a sighting we ask. It falls by a sixteenth with each errand
+	patience    time.Duration // how long after a sighting we ask. It falls by a 64th with each errand
 	barredUntil map[cluster.OperatorID]duty.Slot
+	failed      map[cluster.OperatorID]bool // each was last asked in vain, so no other fellow waits for its turn
 }
 
 // errand is the search for one slot's block.
@@ -39,6 +41,7 @@ type errand struct {
 	sources []*source // in the order of their sightings
 	timer   *time.Timer
 	askedAt time.Time // of the last question
+	turnEnd time.Time
 
 	handing    *source   // whose block the node has, or has taken
 	importedAt time.Time // when the node said so
@@ -73,6 +76,13 @@ func (c *Courier) beginErrand(slot duty.Slot) {
 	if last := c.errand; last != nil {
 		last.timer.Stop()
 		c.patience = last.nextPatience(c.patience)
+		for _, s := range last.sources {
+			if s.isAsked && !s.hasSentAll() {
+				c.failed[s.id] = true
+			} else if s.isAsked {
+				delete(c.failed, s.id)
+			}
+		}
 	}
 	e := &errand{slot: slot}
 	e.timer = time.AfterFunc(longPatience, func() {
@@ -87,7 +97,7 @@ func (c *Courier) beginErrand(slot duty.Slot) {
 func (e *errand) nextPatience(last time.Duration) time.Duration {
 	switch {
 	case e.headAt.IsZero(), e.importedAt.IsZero() && e.headAt.Sub(e.askedAt) > turn:
-		return last - last/16
+		return last - last/64
 	case e.importedAt.IsZero(): // gossip has overtaken the answer
 		return min(max(2*last, shortPatience), longPatience)
 	case e.headAt.Sub(e.importedAt) > eventLag:
@@ -123,11 +133,18 @@ func (c *Courier) advance(e *errand) {
 		if s.isAsked {
 			continue
 		}
-		if wait := max(time.Until(s.sightedAt.Add(c.patience)), time.Until(e.askedAt.Add(turn))); wait > 0 {
+		if wait := max(time.Until(s.sightedAt.Add(c.patience)), time.Until(e.turnEnd)); wait > 0 {
 			e.timer.Reset(wait)
 			return
 		}
 		s.isAsked, e.askedAt = true, time.Now()
+		switch {
+		case c.failed[s.id]:
+		case e.turnEnd.IsZero():
+			e.turnEnd = e.askedAt.Add(firstTurn)
+		default:
+			e.turnEnd = e.askedAt.Add(turn)
+		}
 		c.Send(s.id, message{Slot: e.slot}.frame())
 	}
 }
@@ -145,7 +162,7 @@ func (c *Courier) takePiece(from cluster.OperatorID, m *message) {
 		s.pieces = make([][]byte, m.Pieces)
 	}
 	if m.Place < uint32(len(s.pieces)) {
-		s.pieces[m.Place] = slices.Clone(m.Piece)
+		s.pieces[m.Place] = m.Piece
 		c.advance(e)
 	}
 }
@@ -164,6 +181,6 @@ func (c *Courier) hand(e *errand, parent duty.Root, signed []byte) {
 	if !errors.Is(err, beacon.ErrOtherBlock) {
 		c.barredUntil[e.handing.id] = e.slot + barredSlots
 	}
-	e.handing = nil
+	e.handing, e.turnEnd = nil, time.Now()
 	c.advance(e)
 }

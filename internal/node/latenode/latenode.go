@@ -43,7 +43,7 @@ type message struct {
 	Unknown codec.Unknown
 }
 
-func (m message) frame() []byte { return append([]byte{Tag}, Format.Encode(&m)...) }
+func (m message) frame() []byte { return Format.Append([]byte{Tag}, &m) }
 
 // Node is our beacon node. A *beacon.Client is one.
 type Node interface {
@@ -76,7 +76,9 @@ type Courier struct {
 
 // New returns a Courier, whose requests to the node end with ctx.
 func New(ctx context.Context, cfg Config) *Courier {
-	return &Courier{Config: cfg, ctx: ctx, asking: asking{barredUntil: map[cluster.OperatorID]duty.Slot{}}}
+	c := &Courier{Config: cfg, ctx: ctx}
+	c.barredUntil, c.failed = map[cluster.OperatorID]duty.Slot{}, map[cluster.OperatorID]bool{}
+	return c
 }
 
 // Head takes our node's new head.

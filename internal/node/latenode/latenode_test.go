@@ -155,6 +155,20 @@ func TestWhatDoesNotHelpIsSeldomTried(t *testing.T) {
 	}
 }
 
+func TestABusyFellowIsTheOnlyOneToSendItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := newFellows(t, 7, 2*time.Second)
+		for _, m := range all[1:] {
+			m.lie = func(to id, question *message) {
+				time.AfterFunc(120*ms, func() { m.Frame(to, question.frame()) })
+			}
+		}
+		if waits := all.play(2, 12); all[0].asked != 10 || slices.Max(waits) > 250*ms {
+			t.Errorf("the node had the blocks after %v, for %d questions", waits, all[0].asked)
+		}
+	})
+}
+
 func TestLiarsNeitherLoadOurNodeNorKeepTheBlockFromIt(t *testing.T) {
 	for name, lie := range map[string]func(slot duty.Slot) []message{
 		"silence": func(duty.Slot) []message { return nil },
@@ -178,8 +192,10 @@ func TestLiarsNeitherLoadOurNodeNorKeepTheBlockFromIt(t *testing.T) {
 					}
 				}
 				const slots = 100
-				if waits := all.play(2, 2+slots); slices.Max(waits) > 2*turn+ms+3*trip+importTime || all[0].handed > slots+2 {
-					t.Errorf("the node got %d blocks in %d slots, and had the true ones after up to %v", all[0].handed, slots, slices.Max(waits))
+				waits := all.play(2, 2+slots)
+				const soonest = 3*ms + 3*trip + importTime // from the first honest fellow
+				if waits[0] > firstTurn+turn+soonest || slices.Max(waits[1:]) > soonest || all[0].handed > slots+2 {
+					t.Errorf("the node got %d blocks in %d slots, and had the true ones after %v", all[0].handed, slots, waits)
 				}
 			})
 		})
