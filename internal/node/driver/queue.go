@@ -153,7 +153,9 @@ type outbox[T any] struct {
 
 	items   []T
 	holding bool // the items wait for the last batch's first try
-	sending int  // batches that are being tried, or will be tried again
+	// limitHold, if set, has that wait end in time. It is called only once an item waits, since a timer costs a waking.
+	limitHold func()
+	sending   int // batches that are being tried, or will be tried again
 }
 
 // busy reports whether an item has yet to be delivered, or given up.
@@ -164,21 +166,27 @@ func (o *outbox[T]) add(item T) { o.items = append(o.items, item) }
 // flush sends the items. Later ones wait until that try has ended or a moment has passed, so that they make one batch.
 // A longer wait would not do: a node may hang, or be busy with a block or a builder.
 func (o *outbox[T]) flush() {
-	if o.holding || len(o.items) == 0 {
-		return
+	switch {
+	case len(o.items) == 0:
+	case !o.holding:
+		o.holding = true
+		o.driver.platform.Soon(o.sendItems)
+	case o.limitHold != nil:
+		o.limitHold()
+		o.limitHold = nil
 	}
-	o.holding = true
-	o.driver.platform.Soon(o.sendItems)
 }
 
 func (o *outbox[T]) sendItems() {
 	release := sync.OnceFunc(func() {
-		o.holding = false
+		o.holding, o.limitHold = false, nil
 		o.flush()
 	})
 	batch := o.items
 	o.items = nil
-	o.driver.platform.After(o.driver.chain.Span(duty.BatchWait), release)
+	p := o.driver.platform
+	until := p.Now().Mono + o.driver.chain.Span(duty.BatchWait)
+	o.limitHold = func() { p.After(max(0, until-p.Now().Mono), release) }
 	o.sending++
 	o.try(batch, release)
 }
