@@ -200,6 +200,32 @@ func TestADutyThatTheNetworkHasSlowedWaitsForNoLastPartial(t *testing.T) {
 	}
 }
 
+// The votes show that frames wait on their way, so the last partial is likely to be in a queue too.
+func TestAVoteOnBusyMachinesWaitsAHopForItsLastPartial(t *testing.T) {
+	t.Parallel()
+	const s, hop, queue = firstSlot + 2, 2 * grace, 2 * step
+	n := newChainNetwork(t, 4)
+	n.runTo(s, -step)
+	for _, m := range n.members {
+		m.lag = hop
+	}
+	n.runTo(s+4, -step)
+	last := n.leader(s, 4) // no collector
+	n.pairings = 0
+	n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
+		wait := hop + queue
+		if _, isPartials := f.(*wire.Partials); isPartials && from == last {
+			wait += queue / 2
+		}
+		at, sent := n.now.Add(wait), engine.Received{From: from, Frame: wire.Encode(n.now, f)}
+		n.delayed[at] = append(n.delayed[at], func() { n.post(to, sent) })
+		return nil
+	}
+	if n.runTo(s+5, -step); n.landed[s+4] != 3*(hop+queue)+queue/2 || n.pairings != 0 {
+		t.Errorf("it landed after %v, with %d pairings", n.landed[s+4], n.pairings)
+	}
+}
+
 func TestAFarMembersPartialIsWaitedFor(t *testing.T) {
 	n := newNetwork(t, 4)
 	far := n.leader(firstSlot, 4) // no collector

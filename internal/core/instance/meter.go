@@ -21,6 +21,7 @@ type Meter struct {
 	inward wire.Delay // of the peer's latest frame to us
 	// nearest is twice the shortest time that a frame of the peer has lately seemed to take, or zero if none has come.
 	nearest time.Duration
+	queued  time.Duration // how much longer than that shortest time its latest frame took
 
 	// The latest three round trips, the newest last. Their median ignores one frame that was held up.
 	trips    [3]time.Duration
@@ -35,6 +36,7 @@ func (m *Meter) note(frame wire.Frame, sent, now time.Time) {
 		m.inward = wire.DelayOf(sent, now)
 		seeming := 2 * min(max(now.Sub(sent), time.Millisecond), time.Minute)
 		m.nearest = min(seeming, cmp.Or(m.nearest*9/8, seeming))
+		m.queued = (seeming - m.nearest) / 2
 	}
 }
 
@@ -128,6 +130,17 @@ func (in *Instance) Span() (trip time.Duration) {
 		}
 	}
 	return trip
+}
+
+// Queueing returns the longest that a member's latest frame has waited on its way, as it does at a busy machine.
+// A liar can raise it, as it can Span.
+func (in *Instance) Queueing() (wait time.Duration) {
+	for _, m := range in.Meters {
+		if m != nil {
+			wait = max(wait, m.queued)
+		}
+	}
+	return wait
 }
 
 // IsFar reports whether the committee's hops count for more than the work that a wait would save.

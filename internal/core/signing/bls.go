@@ -30,6 +30,7 @@ func (b *blsScheme) begin() {
 	if !b.ID.Kind.WaitsForHead() || !b.IsFar() {
 		return
 	}
+	b.desk.firstBorn = instance.Sooner(b.desk.firstBorn, b.Born())
 	collectors := Collectors(b.Committee, b.ID)
 	b.spareCalled = slices.ContainsFunc(collectors, func(id cluster.OperatorID) bool { return !b.concurs(id) || b.suspects(id) })
 	if b.spareCalled && instance.InTurn(b.Committee, b.ID, len(collectors)+1)[len(collectors)] == b.Self {
@@ -212,6 +213,9 @@ func (b *blsScheme) worthWaiting(set *partialSet, trusted int) time.Duration {
 		grace := b.Chain.Span(duty.Grace)
 		youthLeft := instance.YoungGraces*grace - b.Now.Wall.Sub(b.Began)
 		wanted := max(grace, min(2*b.LastHeard.Sub(b.Began), youthLeft))
+		if b.ID.Kind.WaitsForHead() {
+			wanted = max(wanted, b.allowanceForQueues())
+		}
 		return min(wanted, b.turnsSlow(set).Sub(b.Now.Wall), b.TimeLeft()/8)
 	}
 	return 0
@@ -250,14 +254,21 @@ func (b *blsScheme) lacksOnlyOurs(set *partialSet) bool {
 
 // turnsSlow returns when a duty counts as slow, for another reason than our backlog. It then waits no longer.
 // Few duties are slow, so a pairing for each costs little, and those duties can least afford to wait.
-// A far committee's vote is slow once three hops are over, since a node must then have been late.
+// A far committee's vote is slow once three hops and their queues are over, since a node must then have been late.
 func (b *blsScheme) turnsSlow(set *partialSet) time.Time {
 	const slowFrom, farSlowFrom = 8, 3
 	grace := b.Chain.Span(duty.Grace)
 	if b.ID.Kind.WaitsForHead() && b.IsFar() {
-		return b.Born().Add(max(farSlowFrom*grace, 3*b.Span()/2, slowFrom*b.backlog(set)))
+		hops := 3*b.Span()/2 + b.allowanceForQueues()
+		return instance.Sooner(b.desk.firstBorn, b.Born()).Add(max(farSlowFrom*grace, hops, slowFrom*b.backlog(set)))
 	}
 	return b.Began.Add(slowFrom * max(grace, b.backlog(set)))
+}
+
+// allowanceForQueues is up to a hop. Where frames wait for processors, a pairing makes all the other votes wait too.
+func (b *blsScheme) allowanceForQueues() time.Duration {
+	const queuesOfAVote = 6 // at both ends of each hop
+	return min(queuesOfAVote*b.Queueing(), b.Span()/2)
 }
 
 // keepTime combines the partial sets that have waited long enough.

@@ -3,6 +3,7 @@ package signing
 import (
 	"log/slog"
 	"maps"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/instance"
@@ -20,6 +21,7 @@ type Desk struct {
 	suspectUntil  map[cluster.OperatorID]duty.Slot // a peer that sent a bad partial has its partials used last until then
 	standings     map[cluster.OperatorID]standing  // in the present slot
 	registrations map[duty.ValidatorIndex]keptRegistration
+	firstBorn     time.Time // of the slot's far votes that are decided, or zero
 	prepared      prepared
 	hashed        *hashed       // the message whose signing root was last needed, or nil
 	lanes         []*leafScheme // the slot's signings that may want the same leaf, in the order of their tasks
@@ -42,7 +44,7 @@ func (d *Desk) Reseat(c *cluster.Cluster, isPeer func(cluster.OperatorID) bool) 
 
 // BeginSlot forgets the signings of the slot before.
 func (d *Desk) BeginSlot() {
-	d.lanes = nil
+	d.lanes, d.firstBorn = nil, time.Time{}
 	clear(d.standings)
 }
 

@@ -184,9 +184,9 @@ func (o *outbox[T]) sendItems() {
 	})
 	batch := o.items
 	o.items = nil
-	p := o.driver.platform
-	until := p.Now().Mono + o.driver.chain.Span(duty.BatchWait)
-	o.limitHold = func() { p.After(max(0, until-p.Now().Mono), release) }
+	p, longest := o.driver.platform, o.driver.chain.Span(duty.BatchWait)
+	until := p.Wall().Add(longest)
+	o.limitHold = func() { p.After(min(max(0, until.Sub(p.Wall())), longest), release) }
 	o.sending++
 	o.try(batch, release)
 }
