@@ -1,24 +1,9 @@
 // The signed-digit multi-comb of Hamburg, "Fast and compact elliptic-curve cryptography" (2012), section 3.3,
 // on a scalar split in four after Galbraith and Scott, "Exponentiation in pairing-friendly groups using homomorphisms" (2008).
 // The field arithmetic is blst's. No branch and no address depends on the scalar, but for blst's check of its own inverse, which passes.
-#include "comb.h"
+#include "curve.h"
 
 #include <string.h>
-
-// From blst.h, which a Go package cannot include from another.
-void blst_uint64_from_scalar(uint64_t out[4], const uint8_t scalar[32]);
-void blst_fp_cneg(uint64_t out[6], const uint64_t a[6], bool negate);
-void blst_fp2_cneg(fp2 *out, const fp2 *a, bool negate);
-void blst_fp2_sub(fp2 *out, const fp2 *a, const fp2 *b);
-void blst_fp2_mul(fp2 *out, const fp2 *a, const fp2 *b);
-void blst_fp2_sqr(fp2 *out, const fp2 *a);
-void blst_fp2_inverse(fp2 *out, const fp2 *a);
-void blst_p2_from_affine(jacobian *out, const affine *in);
-void blst_p2_double(jacobian *out, const jacobian *a);
-void blst_p2_add_or_double(jacobian *out, const jacobian *a, const jacobian *b);
-void blst_p2_add_or_double_affine(jacobian *out, const jacobian *a, const affine *b);
-void blst_p2_cneg(jacobian *p, bool negate);
-void blst_p2s_to_affine(affine *out, const jacobian *const in[], size_t count);
 
 // comb_times_z multiplies a point of G2 by Z. That is the negative of the map psi of RFC 9380, appendix G.3.
 void comb_times_z(affine *out, const affine *in) {
@@ -117,11 +102,10 @@ static void pick(affine *out, const affine block[ENTRIES], uint64_t bits) {
 	blst_fp2_cneg(&out->y, &out->y, top);
 }
 
-// fold adds points[count + i] to points[i], for each i below count, with one inversion for all the slopes.
+// add_each adds others[i] to points[i], for each i below count, with one inversion for all the slopes.
 // That is half the work of the complete formula, but the two points of a pair must not have the same x.
-static void fold(affine *points, int count) {
-	const affine *others = points + count;
-	fp2 runs[PARTS / 2 * SPACING], products[PARTS / 2 * SPACING], inverse, slope, x;
+void add_each(affine *points, const affine *others, int count) {
+	fp2 runs[BATCH], products[BATCH], inverse, slope, x;
 	for (int i = 0; i < count; i++) {
 		blst_fp2_sub(&runs[i], &others[i].x, &points[i].x);
 		if (i == 0)
@@ -146,8 +130,8 @@ static void fold(affine *points, int count) {
 		blst_fp2_sub(&p->y, &slope, &p->y);
 		p->x = x;
 	}
-	wipe(runs, sizeof runs);
-	wipe(products, sizeof products);
+	wipe(runs, count * sizeof *runs);
+	wipe(products, count * sizeof *products);
 	wipe(&inverse, sizeof inverse);
 	wipe(&slope, sizeof slope);
 	wipe(&x, sizeof x);
@@ -165,8 +149,8 @@ void comb_multiply(jacobian *out, const comb *c, const uint8_t scalar[32]) {
 	// An entry of block b is e Z^b times the base, with e odd and smaller than Z / 2. So a sum or difference of entries
 	// of distinct blocks is a multiple that is not zero and is smaller than the group's order: no pair has the same x.
 	_Static_assert((TEETH - 1) * SPACING + 1 < 63, "an entry must be smaller than Z / 2");
-	fold(picked, 2 * SPACING);
-	fold(picked, SPACING);
+	add_each(picked, picked + 2 * SPACING, 2 * SPACING);
+	add_each(picked, picked + SPACING, SPACING);
 
 	blst_p2_from_affine(out, &picked[SPACING - 1]);
 	for (int i = SPACING - 2; i >= 0; i--) {
@@ -175,4 +159,62 @@ void comb_multiply(jacobian *out, const comb *c, const uint8_t scalar[32]) {
 	}
 	wipe(parts, sizeof parts);
 	wipe(picked, sizeof picked);
+}
+
+void comb_widen(wide_comb *w, const comb *c) {
+	jacobian doubled[ENTRIES];
+	const jacobian *all[] = {doubled, NULL};
+	for (int m = 0; m < ENTRIES; m++)
+		blst_p2_from_affine(&doubled[m], &c->blocks[0][m]);
+	w->steps[0] = *c;
+	for (comb *step = &w->steps[1]; step < &w->steps[SPACING]; step++) {
+		for (int m = 0; m < ENTRIES; m++)
+			blst_p2_double(&doubled[m], &doubled[m]);
+		blst_p2s_to_affine(step->blocks[0], all, ENTRIES);
+		for (int b = 1; b < PARTS; b++)
+			for (int m = 0; m < ENTRIES; m++)
+				comb_times_z(&step->blocks[b][m], &step->blocks[b - 1][m]);
+	}
+}
+
+// sum_blocks adds up, for each scalar, what it picks from some neighbouring blocks in all steps.
+//
+// Count in multiples of the first of those blocks. The first entry is then odd, and so is each sum, while every later entry
+// is even. With three blocks at most, all are far smaller than the group's order. So no pair has the same x.
+static void sum_blocks(affine *sums, const wide_comb *w, uint64_t parts[][PARTS], int count, int from, int to) {
+	affine picked[BATCH];
+	for (int b = from; b < to; b++)
+		for (int i = 0; i < SPACING; i++) {
+			bool is_first = b == from && i == 0;
+			for (int k = 0; k < count; k++)
+				pick(is_first ? &sums[k] : &picked[k], w->steps[i].blocks[b], parts[k][b] >> i);
+			if (!is_first)
+				add_each(sums, picked, count);
+		}
+	wipe(picked, sizeof picked);
+}
+
+// comb_multiply_each is comb_multiply for up to BATCH scalars, with no doubling, and one inversion in each step for them all.
+void comb_multiply_each(jacobian *out, const wide_comb *w, const uint8_t (*scalars)[32], int count) {
+	uint64_t parts[BATCH][PARTS];
+	affine sums[BATCH];
+	for (int k = 0; k < count; k++)
+		comb_split(parts[k], scalars[k]);
+	sum_blocks(sums, w, parts, count, 0, PARTS - 1);
+	for (int k = 0; k < count; k++)
+		blst_p2_from_affine(&out[k], &sums[k]);
+	sum_blocks(sums, w, parts, count, PARTS - 1, PARTS);
+	for (int k = 0; k < count; k++)
+		blst_p2_add_or_double_affine(&out[k], &out[k], &sums[k]);
+	wipe(parts, sizeof parts);
+	wipe(sums, sizeof sums);
+}
+
+// encode_each takes up to BATCH finite points.
+void encode_each(encoded_point *out, const jacobian *points, int count) {
+	affine plain[BATCH];
+	const jacobian *all[] = {points, NULL};
+	blst_p2s_to_affine(plain, all, count);
+	for (int k = 0; k < count; k++)
+		blst_p2_affine_serialize(out[k], &plain[k]);
 }

@@ -1,3 +1,5 @@
+#pragma once
+
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -7,6 +9,7 @@ enum {
 	TEETH = 6, SPACING = 11,
 	DIGITS = TEETH * SPACING, // of one part: at least 64
 	ENTRIES = 1 << (TEETH - 1),
+	BATCH = 64, // how many additions share an inversion, at most
 };
 
 // Z is the size of the curve's parameter. The order of the group is Z^4 - Z^2 + 1.
@@ -20,6 +23,15 @@ typedef struct { fp2 x, y, z; } jacobian;
 // Each block is Z times the one before.
 typedef struct { affine blocks[PARTS][ENTRIES]; } comb;
 
+// Each comb is twice the one before.
+typedef struct { comb steps[SPACING]; } wide_comb;
+
+typedef uint8_t encoded_point[192];
+
+void add_each(affine *points, const affine *others, int count);
+void encode_each(encoded_point *out, const jacobian *points, int count);
+void comb_widen(wide_comb *w, const comb *c);
+void comb_multiply_each(jacobian *out, const wide_comb *w, const uint8_t (*scalars)[32], int count);
 void comb_fill(comb *c, const affine *base);
 void comb_multiply(jacobian *out, const comb *c, const uint8_t scalar[32]);
 void comb_split(uint64_t parts[PARTS], const uint8_t scalar[32]);

@@ -19,9 +19,6 @@ import (
 // hasLanes says that the processor multiplies eight field elements at once. If not, blst and the comb give the same results.
 var hasLanes = ifma.Available
 
-// SignedAtOnce is how many partials SignPartials can make for the cost of two.
-const SignedAtOnce = ifma.Lanes
-
 // The build fails unless the types that view converts are of one size, and the two combs of one shape.
 var (
 	_ [unsafe.Sizeof(ifma.Signed{})]byte         = [unsafe.Sizeof(Candidate{})]byte{}
@@ -40,41 +37,15 @@ func viewSigned(candidates []Candidate) []ifma.Signed {
 
 type lanePoints = [ifma.Lanes]ifma.Jacobian
 
-// SignPartials is SignPartial for each of some keys. With a table, it makes eight at once where it can.
-// Nothing else may use d meanwhile.
-func (d *Digest) SignPartials(keys []*SecretKey) []Point {
-	points := make([]Point, len(keys))
-	done := 0
-	for hasLanes && d.comb != nil && len(keys)-done > 1 {
-		end := min(done+SignedAtOnce, len(keys))
-		d.signInLanes(points[done:end], keys[done:end])
-		done = end
-	}
-	for ; done < len(keys); done++ {
-		points[done] = keys[done].SignPartial(d)
-	}
-	return points
-}
-
-func (d *Digest) signInLanes(points []Point, keys []*SecretKey) {
+func (d *Digest) multiplyInLanes(s *signingRoom, count int) {
 	if d.laneComb == nil {
 		d.laneComb = ifma.NewComb(view[[ifma.Parts][ifma.Entries]ifma.G2](d.comb))
 	}
-	type secrets struct {
-		digits   blst.Scalar
-		parts    [ifma.Lanes][ifma.Parts]uint64
-		products [ifma.Lanes]blst.P2
-	}
-	s := new(secrets)
-	defer func() { *s = secrets{} }()
-	for i, key := range keys {
-		setDigits(&s.digits, key.scalar)
-		C.comb_split(view[C.uint64_t](&s.parts[i]), view[C.uint8_t](&s.digits))
-	}
-	d.laneComb.Multiply(view[lanePoints](&s.products), &s.parts)
-	affine := blst.P2s(s.products[:len(keys)]).ToAffine()
-	for i := range points {
-		points[i] = Point(affine[i].Serialize())
+	for from := 0; from < count; from += ifma.Lanes {
+		for i := range min(ifma.Lanes, count-from) {
+			C.comb_split(view[C.uint64_t](&s.parts[i]), view[C.uint8_t](&s.digits[from+i]))
+		}
+		d.laneComb.Multiply(view[lanePoints](&s.products[from]), &s.parts)
 	}
 }
 

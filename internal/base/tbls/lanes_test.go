@@ -47,6 +47,9 @@ func TestLanesChangeNoSignature(t *testing.T) {
 		if (d.laneComb != nil) != hasLanes {
 			t.Error("the other arithmetic has signed")
 		}
+		if !slices.Equal(d.SignPartials(keys), want) || (d.wideComb == nil) != hasLanes {
+			t.Errorf("all keys at once sign %q differently, or not with the wide comb", message)
+		}
 	})
 }
 
@@ -159,7 +162,10 @@ func BenchmarkDuty(b *testing.B) {
 		run("check 5", func() { Check(d, candidates[:5]) })
 		run("check 64", func() { Check(d, candidates) })
 		run("check 64 forged", func() { Check(d, forged) })
-		run("reconcile", func() { Reconcile(p, 3) })
+		for _, count := range []int{1, 64} {
+			sets := slices.Repeat([]Reconciliation{{Partials: p, Threshold: 3}}, count)
+			run(fmt.Sprint("reconcile ", count), func() { Reconcile(sets) })
+		}
 		run("combine 1 2 3", func() { public.Propose(d, p[:3], nil) })
 		run("combine 1 2 4", func() { public.Propose(d, []Partial{p[0], p[1], p[3]}, nil) })
 		run("find a liar", func() { public.Recover(d, nil, []Partial{{1, p[1].Point}, p[1], p[2], p[3]}) })

@@ -125,7 +125,7 @@ func TestReconcileTakesTruePartialsInAnyOrder(t *testing.T) {
 	eachCommittee(t, func(c committee) {
 		for range c.n {
 			c.partials = append(c.partials[1:], c.partials[0])
-			if got, ok := Reconcile(c.partials, c.threshold); !ok || got != c.whole {
+			if got, ok := reconcileAll(c.partials, c.threshold); !ok || got != c.whole {
 				c.Fatalf("starting at x = %d: got %v, %v", c.partials[0].X, got, ok)
 			}
 		}
@@ -143,12 +143,12 @@ func TestReconcileNeedsEachPositionOnce(t *testing.T) {
 		"a gap":          last(5, c.partials[3].Point),
 		"no curve point": last(4, Point{}),
 	} {
-		if _, ok := Reconcile(partials, c.threshold); ok {
+		if _, ok := reconcileAll(partials, c.threshold); ok {
 			t.Errorf("%s: accepted", name)
 		}
 	}
 	for _, threshold := range []int{-1, 0, 2, 4} {
-		if _, ok := Reconcile(c.partials, threshold); ok {
+		if _, ok := reconcileAll(c.partials, threshold); ok {
 			t.Errorf("threshold %d: accepted", threshold)
 		}
 	}
@@ -176,7 +176,7 @@ func TestReconcileRefusesUpToFFalsePartials(t *testing.T) {
 					lies = append(lies, partials)
 				}
 				for i, partials := range lies {
-					if _, ok := Reconcile(partials, c.threshold); ok {
+					if _, ok := reconcileAll(partials, c.threshold); ok {
 						c.Fatalf("lie %d at %v passed", i, byzantine)
 					}
 				}
@@ -190,7 +190,7 @@ func TestReconcileIsFooledByFPlusOne(t *testing.T) {
 	p := pointOfOrder(t, 13)
 	eachCommittee(t, func(c committee) {
 		byzantine := c.others(subsets(c.threshold-1, c.threshold-1)[0])
-		got, ok := Reconcile(c.shifted(byzantine, along(p, c.others(byzantine))), c.threshold)
+		got, ok := reconcileAll(c.shifted(byzantine, along(p, c.others(byzantine))), c.threshold)
 		if !ok || got == c.whole || Verify(c.public, digest, got) {
 			c.Errorf("got %v, %v", got, ok)
 		}
@@ -215,7 +215,7 @@ func TestBeyondMaxReconciledFewerThanFLiarsWouldPass(t *testing.T) {
 	if slices.ContainsFunc(row, func(p blst.P2) bool { return !isInfinity(&p) }) {
 		t.Error("the equations caught them")
 	}
-	if _, ok := Reconcile(partials, c.threshold); ok {
+	if _, ok := reconcileAll(partials, c.threshold); ok {
 		t.Error("16 partials were reconciled")
 	}
 }
@@ -264,7 +264,7 @@ func FuzzPoint(f *testing.F) {
 		var p Point
 		copy(p[:], b)
 		all := append(partials[:3:3], Partial{4, p})
-		if _, ok := Reconcile(all, 3); ok != (p == good) {
+		if _, ok := reconcileAll(all, 3); ok != (p == good) {
 			t.Errorf("reconciled: %v", ok)
 		}
 		_, err := Combine(all[1:])

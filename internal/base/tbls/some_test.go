@@ -19,11 +19,11 @@ func TestReconcileSomeTakesTruePartialsAndCatchesTheLiarsThatAreLeft(t *testing.
 		c := newCommittee(t, f)
 		for k, liars := range subsets(c.n, f) {
 			out, left := liars[:1+k%f], liars[1+k%f:]
-			if got, ok := ReconcileSome(without(c.partials, out), c.threshold); !ok || got != c.whole {
+			if got, ok := reconcileSome(without(c.partials, out), c.threshold); !ok || got != c.whole {
 				t.Fatalf("of %d, without %v: got %v, %v", c.n, out, got, ok)
 			}
 			shifted := c.shifted(left, along(offsets[k%len(offsets)], c.others(liars)[1:]))
-			if _, ok := ReconcileSome(without(shifted, out), c.threshold); ok && len(left) > 0 {
+			if _, ok := reconcileSome(without(shifted, out), c.threshold); ok && len(left) > 0 {
 				t.Fatalf("of %d, without %v: the partials at %v passed", c.n, out, left)
 			}
 		}
@@ -37,11 +37,11 @@ func TestReconcileSomeRefusesTooFewPartialsAndTheThirteenthPosition(t *testing.T
 		"one twice":      append(small.partials[:3:3], small.partials[2]),
 		"no curve point": append(small.partials[:2:2], Partial{X: 3}),
 	} {
-		if _, ok := ReconcileSome(partials, small.threshold); ok {
+		if _, ok := reconcileSome(partials, small.threshold); ok {
 			t.Errorf("%s: accepted", name)
 		}
 	}
-	if _, ok := ReconcileSome(large.partials[1:], large.threshold); ok {
+	if _, ok := reconcileSome(large.partials[1:], large.threshold); ok {
 		t.Error("position 13: accepted")
 	}
 }

@@ -110,6 +110,7 @@ type Digest struct {
 	point    blst.P2Affine
 	comb     *comb      // nil until Tabulate
 	laneComb *ifma.Comb // nil until SignPartials needs it
+	wideComb *wideComb  // likewise
 }
 
 // Hash maps a message to the curve.

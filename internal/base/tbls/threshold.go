@@ -80,42 +80,6 @@ func combine(partials []Partial) (*blst.P2, error) {
 	return interpolate(xs, points)
 }
 
-// MaxReconciled is the most shares that Reconcile takes. It skips the subgroup check, so its equations must also catch a
-// point of small order added to a partial. The smallest such order is 13, and up to 13 positions stay distinct modulo that.
-const MaxReconciled = 13
-
-// Reconcile returns the signature of the partials at x = 1..n, in any order, if they all lie on one polynomial.
-// If at least threshold of them are true, those fix the polynomial, so the signature is valid with no pairing at all.
-func Reconcile(partials []Partial, threshold int) (Signature, bool) {
-	n := len(partials)
-	if threshold < 1 || n <= threshold || n > MaxReconciled {
-		return Signature{}, false
-	}
-	row, seen := make([]blst.P2, n), make([]bool, n)
-	for _, p := range partials {
-		if p.X < 1 || p.X > n || seen[p.X-1] || !p.read(&row[p.X-1]) {
-			return Signature{}, false
-		}
-		seen[p.X-1] = true
-	}
-	// Take differences, row[i] - row[i+1], until a polynomial of this degree would be constant.
-	// The rows' first entries add up to the value at 0 (Newton's formula).
-	sum := row[0]
-	for range threshold - 1 {
-		for i := range len(row) - 1 {
-			row[i].SubAssign(&row[i+1])
-		}
-		row = row[:len(row)-1]
-		sum.AddAssign(&row[0])
-	}
-	for i := 1; i < len(row); i++ {
-		if !row[i].Equals(&row[0]) {
-			return Signature{}, false
-		}
-	}
-	return Signature(sum.Compress()), true
-}
-
 // CombineKeys interpolates the public keys of the shares at xs, at 0.
 func CombineKeys(xs []int, keys []PublicKey) (PublicKey, error) {
 	if len(xs) != len(keys) {

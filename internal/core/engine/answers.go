@@ -57,7 +57,7 @@ func (e *Engine) onParsedBody(parsed blockbody.ParsedBody) {
 }
 
 func (e *Engine) onSigned(results []slashing.SignResult) {
-	var releasing []*task
+	var releasing []*signing.Machine
 	for i := range results {
 		e.noteStore(results[i].Err)
 		t := e.taskDoing(results[i].Duty)
@@ -69,12 +69,10 @@ func (e *Engine) onSigned(results []slashing.SignResult) {
 		case signing.AskAgain:
 			t.requestPartials()
 		case signing.Release:
-			releasing = append(releasing, t)
+			releasing = append(releasing, t.signing)
 		}
 	}
-	for _, t := range releasing {
-		t.signing.Release()
-	}
+	e.desk.Release(releasing)
 }
 
 func (e *Engine) onCombined(answer signing.Combined) {

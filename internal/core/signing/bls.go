@@ -103,6 +103,7 @@ func (b *blsScheme) hear(from cluster.OperatorID, signatures []wire.PartialSigna
 		b.doubt(set, from, tbls.Partial{X: place + 1, Point: signature.Point})
 		b.add(set, from, signature.Point)
 	}
+	b.desk.reconcile()
 	if counts {
 		b.Mark(&b.MemberTrace(from).Partial)
 	}
@@ -126,19 +127,9 @@ func (b *blsScheme) add(set *partialSet, from cluster.OperatorID, partial tbls.P
 		set.partials = make([]tbls.Partial, 0, len(b.Committee.Members))
 	}
 	set.partials = append(set.partials, tbls.Partial{X: x, Point: partial})
-	if !b.completes(set) {
+	if !b.reconcileSoon(set) {
 		b.combine(set)
 	}
-}
-
-// completes reports whether a set has got its signature with no pairing.
-func (b *blsScheme) completes(set *partialSet) bool {
-	signature, fit := b.reconcile(set)
-	if fit {
-		set.signature = new(signature)
-		b.complete(set)
-	}
-	return fit
 }
 
 // combine has a threshold of partials checked by a pairing, unless it pays to wait for more.
@@ -280,10 +271,11 @@ func (b *blsScheme) keepTime() {
 		switch {
 		case !b.Reached(set.waitUntil):
 			b.WakeAt(set.waitUntil)
-		case b.convicts(set) == 0 || !b.completes(set): // a trial may have ended meanwhile
+		case b.convicts(set) == 0 || !b.reconcileSoon(set): // a trial may have ended meanwhile
 			b.combine(set)
 		}
 	}
+	b.desk.reconcile()
 }
 
 // HearCombined takes the answer to a Combine.

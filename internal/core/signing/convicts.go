@@ -71,19 +71,19 @@ func (b *blsScheme) convicts(set *partialSet) (places instance.Places) {
 	return places
 }
 
-// reconcile returns a set's signature, if it has the partials of all members but the convicts, and those fit each other.
-func (b *blsScheme) reconcile(set *partialSet) (_ tbls.Signature, fit bool) {
+// reconcilable returns a set's partials, if it has those of all members but the convicts.
+func (b *blsScheme) reconcilable(set *partialSet) (_ tbls.Reconciliation, whole bool) {
 	members, threshold := len(b.Committee.Members), b.Committee.Threshold()
 	if len(set.partials) < threshold {
-		return tbls.Signature{}, false
+		return tbls.Reconciliation{}, false
 	}
-	if convicts := b.convicts(set); convicts != 0 {
-		others := slices.DeleteFunc(slices.Clone(set.partials), func(p tbls.Partial) bool { return convicts.Has(p.X - 1) })
-		if len(others) == members-convicts.Size() {
-			return tbls.ReconcileSome(others, threshold)
-		}
-	} else if len(set.partials) == members {
-		return tbls.Reconcile(set.partials, threshold)
+	convicts := b.convicts(set)
+	if convicts == 0 {
+		return tbls.Reconciliation{Partials: set.partials, Threshold: threshold}, len(set.partials) == members
 	}
-	return tbls.Signature{}, false
+	others := set.partials
+	if isConvicts := func(p tbls.Partial) bool { return convicts.Has(p.X - 1) }; set.senders&convicts != 0 {
+		others = slices.DeleteFunc(slices.Clone(others), isConvicts)
+	}
+	return tbls.Reconciliation{Partials: others, Threshold: threshold, Some: true}, len(others) == members-convicts.Size()
 }

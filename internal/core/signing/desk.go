@@ -23,6 +23,7 @@ type Desk struct {
 	registrations map[duty.ValidatorIndex]keptRegistration
 	firstBorn     time.Time // of the slot's far votes that are decided, or zero
 	prepared      prepared
+	whole         wholeSets
 	hashed        *hashed       // the message whose signing root was last needed, or nil
 	lanes         []*leafScheme // the slot's signings that may want the same leaf, in the order of their tasks
 }

@@ -194,7 +194,7 @@ const (
 	Nothing Next = iota
 	// AskAgain says that Requests may have something new.
 	AskAgain
-	// Release says that the task has its first partial to send: call Release once all answers are taken.
+	// Release says that the task has its first partial to send: call Desk.Release once all answers are taken.
 	Release
 )
 
@@ -238,11 +238,14 @@ func (m *Machine) takeRefusal(set *partialSet, r *slashing.SignResult) Next {
 	return Nothing
 }
 
-// Release sends the partials that Take has kept. This is the only place where they leave the operator.
-func (m *Machine) Release() {
-	results := m.releasing
-	m.releasing = nil
-	m.scheme.release(results)
+// Release sends the partials that Take has kept for some signings. This is the only place where they leave the operator.
+func (d *Desk) Release(signings []*Machine) {
+	for _, m := range signings {
+		results := m.releasing
+		m.releasing = nil
+		m.scheme.release(results)
+	}
+	d.reconcile()
 }
 
 // Receive takes a member's frame, unless that must be held until the task has got further.

@@ -17,5 +17,15 @@ int main(void) {
 
 	jacobian product;
 	comb_multiply(&product, &table, scalar);
+
+	static wide_comb wide;
+	comb_widen(&wide, &table);
+	uint8_t scalars[2][32];
+	for (int i = 0; i < 64; i++)
+		scalars[i / 32][i % 32] = i + 1;
+	VALGRIND_MAKE_MEM_UNDEFINED(scalars, sizeof scalars);
+
+	jacobian products[2];
+	comb_multiply_each(products, &wide, scalars, 2);
 	return 0;
 }
