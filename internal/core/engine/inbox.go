@@ -48,7 +48,7 @@ func newInbox(slotsPerEpoch uint64) inbox {
 // hold keeps a frame for later, and reports whether its sender's allowance had room.
 func (in *inbox) hold(id wire.Instance, f taskFrame) (held bool) {
 	account := &f.from.account
-	shared := len(f.from.shared)
+	shared := f.from.shared
 	allowance := wire.SmallFrame + heldPerDuty*shared/in.slotsPerEpoch
 	allowance += heldPerDuty * min(in.syncDuties, shared)
 	if slices.Contains(in.blockSenders, f.from.id) {

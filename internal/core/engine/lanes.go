@@ -29,7 +29,7 @@ func (r *roster) bookLanes(present, head duty.Slot) {
 // proposers returns each generation of the validators that propose so many slots after one.
 func (r *roster) proposers(s duty.Slot, leads ...duty.Slot) (signers []*cluster.Validator) {
 	for _, lead := range leads {
-		for _, d := range r.duties[s+lead] {
+		for _, d := range r.others[s+lead] {
 			if d.Kind != duty.KindProposal {
 				continue
 			}

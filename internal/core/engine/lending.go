@@ -114,7 +114,7 @@ func (s *slot) sendProposals(to cluster.OperatorID) {
 	s.loans.listsSentIn[to] = s.number
 	var shared []duty.Duty
 	for number := s.number; number < s.lookahead() && s.roster.listsProposals(number); number++ {
-		for _, d := range s.roster.duties[number] {
+		for _, d := range s.roster.others[number] {
 			if d.Kind == duty.KindProposal && s.roster.validatorOf(d) != nil && slices.Contains(s.roster.validatorOf(d).Operators, to) {
 				shared = append(shared, d)
 			}
@@ -135,10 +135,10 @@ func (s *slot) adoptProposals(from cluster.OperatorID, listed []duty.Duty) {
 	}
 	changed := false
 	for _, d := range s.loans.hearsay.Hear(from, listed, committeeOf) {
-		if known := s.roster.duties[d.Slot]; !slices.Contains(known, d) {
+		if known := s.roster.others[d.Slot]; !slices.Contains(known, d) {
 			// One committee's word must not take another's proposal away.
 			replaces := func(other duty.Duty) bool { return other.Kind == d.Kind && other.Validator == d.Validator }
-			s.roster.duties[d.Slot], changed = append(slices.DeleteFunc(known, replaces), d), true
+			s.roster.others[d.Slot], changed = append(slices.DeleteFunc(known, replaces), d), true
 		}
 	}
 	if changed {

@@ -28,8 +28,9 @@ type peers struct {
 
 // peer is all that is kept about another operator.
 type peer struct {
-	id     cluster.OperatorID
-	shared []*cluster.Validator // the validators that we both serve, once for each generation
+	id         cluster.OperatorID
+	shared     int                  // how many validators we both serve, once for each generation
+	sharedIzar []*cluster.Validator // those of them that have a leanXMSS key
 
 	account account // of the peer's frames in the inbox
 	clock   peerClock
@@ -41,26 +42,36 @@ type peer struct {
 func (ps *peers) meet() {
 	known := ps.byID
 	ps.all, ps.byID = nil, map[cluster.OperatorID]*peer{}
-	for _, v := range ps.cfg.Cluster.Validators() {
-		for _, id := range v.Operators {
+	for _, committee := range ps.cfg.Cluster.Committees() {
+		for _, id := range committee.Validators[0].Operators {
 			if id == ps.cfg.Self {
 				continue
 			}
 			p := ps.byID[id]
 			if p == nil {
 				p = cmp.Or(known[id], &peer{id: id})
-				p.shared = nil
+				p.shared, p.sharedIzar = 0, nil
 				ps.all, ps.byID[id] = append(ps.all, p), p
 			}
-			p.shared = append(p.shared, v)
+			p.shared += len(committee.Validators)
+		}
+	}
+	for _, v := range ps.cfg.Cluster.Validators() {
+		if v.Izar == nil {
+			continue
+		}
+		for _, id := range v.Operators {
+			if p := ps.byID[id]; p != nil {
+				p.sharedIzar = append(p.sharedIzar, v)
+			}
 		}
 	}
 }
 
-// withShared yields each peer, with the validators that we both serve.
+// withShared yields each peer, with the validators that we both serve and that have a leanXMSS key.
 func (ps *peers) withShared(yield func(cluster.OperatorID, []*cluster.Validator) bool) {
 	for _, p := range ps.all {
-		if !yield(p.id, p.shared) {
+		if !yield(p.id, p.sharedIzar) {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -15,15 +16,19 @@ type roster struct {
 	cfg     *Config
 	ownWait time.Duration // the operator's own AttestationWait, for the pools that have set none
 
-	duties    map[duty.Slot][]duty.Duty
-	listed    map[dutyList]bool                    // for State alone
-	attesters map[duty.Epoch][]duty.ValidatorIndex // for Upcoming alone
+	attesters map[duty.Slot]attesters
+	others    map[duty.Slot][]duty.Duty
+	inEpoch   map[duty.Epoch][]attesters // also those that are past. For Upcoming alone
+	listed    map[dutyList]bool          // for State alone
+
+	registering map[duty.Slot]bool // what anyRegisters has found, since the lists or the seats last changed
 }
 
 func newRoster(cfg *Config) *roster {
 	return &roster{
 		cfg: cfg, ownWait: cfg.AttestationWait,
-		duties: map[duty.Slot][]duty.Duty{}, listed: map[dutyList]bool{}, attesters: map[duty.Epoch][]duty.ValidatorIndex{},
+		attesters: map[duty.Slot]attesters{}, others: map[duty.Slot][]duty.Duty{},
+		inEpoch: map[duty.Epoch][]attesters{}, listed: map[dutyList]bool{}, registering: map[duty.Slot]bool{},
 	}
 }
 
@@ -35,68 +40,100 @@ type dutyList struct {
 
 // replace takes an epoch's duties of one kind.
 func (r *roster) replace(update Duties) {
-	r.noteList(update)
 	first := r.cfg.Chain.FirstSlot(update.Epoch)
 	end := r.cfg.Chain.FirstSlot(update.Epoch + 1)
-	counts := map[duty.Slot]int{}
-	for i := range update.Duties {
-		counts[update.Duties[i].Slot]++
+	if update.Kind == duty.KindAttestation {
+		r.replaceAttesters(update, first, end)
+		return
 	}
+	r.listed[dutyList{update.Kind, update.Epoch}] = true
 	for s := first; s < end; s++ {
-		others := slices.DeleteFunc(r.duties[s], func(d duty.Duty) bool { return d.Kind == update.Kind })
-		r.duties[s] = slices.Grow(others, counts[s]) // appending alone would leave four times the list as garbage
+		r.others[s] = slices.DeleteFunc(r.others[s], func(d duty.Duty) bool { return d.Kind == update.Kind })
 	}
 	for _, d := range update.Duties {
 		if d.Kind == update.Kind && d.Slot >= first && d.Slot < end {
-			r.duties[d.Slot] = append(r.duties[d.Slot], d)
+			r.others[d.Slot] = append(r.others[d.Slot], d)
 		}
 	}
 }
 
-// noteList remembers that a list has come, before it replaces the last one.
-// An empty list of attesters that takes duties away is a withdrawal, and the true list is still to come.
-func (r *roster) noteList(update Duties) {
-	withdrawn := false
-	if update.Kind == duty.KindAttestation && len(update.Duties) == 0 {
-		attests := func(d duty.Duty) bool { return d.Kind == update.Kind }
-		for s := r.cfg.Chain.FirstSlot(update.Epoch); s < r.cfg.Chain.FirstSlot(update.Epoch+1); s++ {
-			withdrawn = withdrawn || slices.ContainsFunc(r.duties[s], attests)
-		}
+// replaceAttesters takes an empty list that takes duties away for a withdrawal. The true list is then still to come.
+func (r *roster) replaceAttesters(update Duties, first, end duty.Slot) {
+	clear(r.registering)
+	slots, withdrawn := bySlot(update.Duties, first, end), false
+	for s := first; s < end; s++ {
+		withdrawn = withdrawn || len(update.Duties) == 0 && r.hasAttesters(s)
+		r.attesters[s] = slots[s-first]
 	}
-	r.listed[dutyList{update.Kind, update.Epoch}] = !withdrawn
-	if update.Kind == duty.KindAttestation {
-		attesters := make([]duty.ValidatorIndex, len(update.Duties))
-		for i, d := range update.Duties {
-			attesters[i] = d.Validator
+	r.inEpoch[update.Epoch], r.listed[dutyList{update.Kind, update.Epoch}] = slots, !withdrawn
+}
+
+func (r *roster) hasAttesters(s duty.Slot) bool { return len(r.attesters[s].validators) > 0 }
+
+// issued yields the duties that the node has listed for a slot.
+func (r *roster) issued(s duty.Slot) iter.Seq[duty.Duty] {
+	return func(yield func(duty.Duty) bool) {
+		for _, d := range r.others[s] {
+			if !yield(d) {
+				return
+			}
 		}
-		r.attesters[update.Epoch] = attesters
+		r.attesters[s].all(yield)
 	}
 }
 
 // forget drops what is past in a slot. Our clock alone does not make a duty past: the clock may be ahead, and come back.
 func (r *roster) forget(present, head duty.Slot) {
-	maps.DeleteFunc(r.duties, func(s duty.Slot, _ []duty.Duty) bool { return s < present && s <= head })
+	maps.DeleteFunc(r.others, func(s duty.Slot, _ []duty.Duty) bool { return s < present && s <= head })
+	maps.DeleteFunc(r.attesters, func(s duty.Slot, _ attesters) bool { return s < present && s <= head })
+	maps.DeleteFunc(r.registering, func(s duty.Slot, _ bool) bool { return s != present })
 	sureEpoch := r.cfg.Chain.EpochOf(min(present, head))
 	maps.DeleteFunc(r.listed, func(l dutyList, _ bool) bool { return l.epoch < sureEpoch })
-	maps.DeleteFunc(r.attesters, func(epoch duty.Epoch, _ []duty.ValidatorIndex) bool { return epoch < sureEpoch })
+	maps.DeleteFunc(r.inEpoch, func(epoch duty.Epoch, _ []attesters) bool { return epoch < sureEpoch })
 }
 
-// agenda returns a slot's duties.
+// agenda yields a slot's duties of the kinds that are wanted. A large operator's take long to go through, so wanted is asked
+// for each duty, before anything is looked up.
 // It leaves out those of validators whose seats we have not taken up yet, or have just left.
-func (r *roster) agenda(s duty.Slot) []duty.Duty {
-	registers := func(d duty.Duty) bool { return r.policyOf(d).Builder }
-	all := r.cfg.Chain.Agenda(r.duties[s], r.duties[s+duty.SelectionLead], registers)
-	if !r.cfg.Chain.RulesAt(s + 1).HashBased {
-		all = append(all, duty.EarlyReveals(r.duties[s+1])...)
+func (r *roster) agenda(s duty.Slot, wanted func(duty.Kind) bool) iter.Seq[duty.Duty] {
+	return func(yield func(duty.Duty) bool) {
+		registers := func(d duty.Duty) bool {
+			return wanted(duty.KindRegistration) && r.anyRegisters(s) && r.policyOf(d).Builder
+		}
+		rest := r.preparations(s)
+		if !r.cfg.Chain.RulesAt(s + 1).HashBased {
+			rest = append(duty.EarlyReveals(r.others[s+1]), rest...)
+		}
+		for _, part := range [...]iter.Seq[duty.Duty]{
+			r.cfg.Chain.AgendaOf(r.issued(s), r.attesters[s+duty.SelectionLead].all, registers), slices.Values(rest),
+		} {
+			for d := range part {
+				if wanted(d.Kind) && r.validatorOf(d) != nil && !yield(d) {
+					return
+				}
+			}
+		}
 	}
-	all = append(all, r.preparations(s)...)
-	return slices.DeleteFunc(all, func(d duty.Duty) bool { return r.validatorOf(d) == nil })
+}
+
+// anyRegisters reports whether one of a slot's attesters has a policy with builders.
+func (r *roster) anyRegisters(s duty.Slot) bool {
+	registers, known := r.registering[s]
+	if !known {
+		for d := range r.attesters[s].all {
+			if registers = r.policyOf(d).Builder; registers {
+				break
+			}
+		}
+		r.registering[s] = registers
+	}
+	return registers
 }
 
 // preparations returns the duties of a slot that prepare for later proposals.
 func (r *roster) preparations(s duty.Slot) (agenda []duty.Duty) {
 	for _, lead := range r.cfg.Chain.PreparationLeads() {
-		for _, d := range r.duties[s+lead] {
+		for _, d := range r.others[s+lead] {
 			if d.Kind != duty.KindProposal {
 				continue
 			}

@@ -1,11 +1,11 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/lending"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -15,14 +15,16 @@ func (s *slot) schedule() {
 	s.expectBlocks()
 	s.expectProposals()
 	s.inbox.syncDuties = 0
-	s.attestsNext = s.cfg.Chain.EpochOf(s.number+1) == s.cfg.Chain.EpochOf(s.number) &&
-		slices.ContainsFunc(s.roster.duties[s.number+1], func(d duty.Duty) bool { return d.Kind == duty.KindAttestation })
+	s.attestsNext = s.cfg.Chain.EpochOf(s.number+1) == s.cfg.Chain.EpochOf(s.number) && s.roster.hasAttesters(s.number+1)
 	s.nextMilestone = s.cfg.Chain.Start(s.number + 1)
 	s.addMilestone(s.cfg.Chain.Due(s.number))
 	for _, t := range s.tasks {
-		t.Duties = nil
+		t.Duties = make([]duty.Duty, 0, len(t.Duties))
 	}
-	for _, d := range s.roster.agenda(s.number) {
+	// Of a kind that is not open, one duty is enough to set its milestone.
+	var dealtWith [1 << 8]bool // by kind
+	mayOpen := s.gate.may(toOpenTask)
+	for d := range s.roster.agenda(s.number, func(k duty.Kind) bool { return !dealtWith[k] }) {
 		if d.Kind == duty.KindSyncMessage {
 			s.inbox.syncDuties++
 		}
@@ -30,12 +32,13 @@ func (s *slot) schedule() {
 		opens, due := s.cfg.Chain.Window(d.Kind, d.Slot)
 		if opens.After(s.lastMilestone) {
 			s.addMilestone(opens)
+		} else if s.addMilestone(due); due.After(s.lastMilestone) && mayOpen {
+			if !s.groundwork.passedOver(d) {
+				s.assign(d)
+			}
 			continue
 		}
-		s.addMilestone(due)
-		if due.After(s.lastMilestone) && s.gate.may(toOpenTask) && !s.groundwork.passedOver(d) {
-			s.assign(d)
-		}
+		dealtWith[d.Kind] = d.Kind != duty.KindSyncMessage && !lending.Serves(d.Kind)
 	}
 	s.step.Busy = len(s.tasks) > mostGathered
 	for _, t := range s.tasks {
@@ -101,8 +104,12 @@ func (s *slot) subscribeLate() {
 		return
 	}
 	for ahead := range duty.Slot(duty.SelectionLead) {
-		for _, d := range s.roster.duties[s.number+ahead] {
-			if d.Kind == duty.KindAttestation && s.cfg.Chain.Aggregates(d.Slot) && !s.past(d.Kind, d.Slot) && s.roster.validatorOf(d) != nil {
+		number := s.number + ahead
+		if !s.cfg.Chain.Aggregates(number) || s.past(duty.KindAttestation, number) {
+			continue
+		}
+		for d := range s.roster.attesters[number].all {
+			if s.roster.validatorOf(d) != nil {
 				s.groundwork.subscribe(d.As(duty.KindAggregate))
 			}
 		}
@@ -113,7 +120,7 @@ func (s *slot) subscribeLate() {
 func (s *slot) expectBlocks() {
 	var from []cluster.OperatorID
 	for _, number := range []duty.Slot{s.number, s.number + 1} {
-		for _, d := range s.roster.duties[number] {
+		for _, d := range s.roster.others[number] {
 			if d.Kind == duty.KindProposal && !s.past(d.Kind, number) && s.roster.validatorOf(d) != nil {
 				from = append(from, s.roster.validatorOf(d).Operators...)
 			}
@@ -125,7 +132,7 @@ func (s *slot) expectBlocks() {
 // expectProposals begins the transfer of each proposal of the next slot, and forgets those of earlier slots.
 func (s *slot) expectProposals() {
 	s.warmer.ForgetBefore(s.number)
-	for _, d := range s.roster.duties[s.number+1] {
+	for _, d := range s.roster.others[s.number+1] {
 		if d.Kind == duty.KindProposal && s.roster.validatorOf(d) != nil {
 			s.warmer.Expect(new(s.newInstance(s.roster.instanceOf(d))))
 		}

@@ -31,6 +31,7 @@ func (e *Engine) reseat() {
 // takeSeats tells the engine's parts of its cluster.
 func (e *Engine) takeSeats() {
 	e.peers.meet()
+	clear(e.roster.registering)
 	e.desk.Reseat(e.Cluster, func(id cluster.OperatorID) bool { return e.peers.byID[id] != nil })
 	e.words.Meet(e.peers.withShared)
 	e.Guard.NoteSeats(e.Cluster)

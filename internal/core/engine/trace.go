@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -56,10 +57,20 @@ func (e *Engine) settle(until time.Time) {
 	last, _ := e.Chain.SlotAt(until)
 	last = min(last, e.slot.number)
 	for s := max(first, last-min(known, last)); s <= last; s++ {
-		for _, d := range e.roster.agenda(s) {
-			if due := e.Chain.DueAt(d); !d.Kind.Submitted() || !due.After(e.settled) || due.After(until) {
-				continue
+		var isDue [1 << 8]bool // by kind
+		for i := range isDue {
+			if k := duty.Kind(i); k.Known() && k.Submitted() {
+				_, due := e.Chain.Window(k, s)
+				isDue[k] = due.After(e.settled) && !due.After(until)
 			}
+		}
+		if !slices.Contains(isDue[:], true) {
+			continue
+		}
+		if isDue[duty.KindAttestation] {
+			traces = slices.Grow(traces, len(e.roster.attesters[s].validators)+len(e.roster.others[s]))
+		}
+		for d := range e.roster.agenda(s, func(k duty.Kind) bool { return isDue[k] }) {
 			if _, sums := d.Kind.SumsUp(); sums {
 				if _, selected := e.slot.needed(d); !selected {
 					continue

@@ -23,7 +23,7 @@ func (e *Engine) Upcoming() Upcoming {
 	if e.slot == nil {
 		return u
 	}
-	for slot, duties := range e.roster.duties {
+	for slot, duties := range e.roster.others {
 		for _, d := range duties {
 			switch {
 			case slot < e.slot.number || e.roster.validatorOf(d) == nil:
@@ -49,12 +49,17 @@ func (r *roster) inactive(epoch duty.Epoch) map[duty.ValidatorIndex]bool {
 	if !r.listed[dutyList{duty.KindAttestation, epoch}] {
 		return nil
 	}
+	var active duty.ByIndex[struct{}]
+	for _, slot := range slices.Concat(r.inEpoch[epoch], r.inEpoch[epoch+1]) {
+		for _, index := range slot.validators {
+			active.Set(index, struct{}{})
+		}
+	}
 	inactive := map[duty.ValidatorIndex]bool{}
 	for _, v := range r.cfg.Cluster.Validators() {
-		inactive[v.Index] = true
-	}
-	for _, index := range slices.Concat(r.attesters[epoch], r.attesters[epoch+1]) {
-		delete(inactive, index)
+		if _, attests := active.Get(v.Index); !attests {
+			inactive[v.Index] = true
+		}
 	}
 	return inactive
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -24,7 +25,7 @@ func (v *voteRules) reschedule() {
 	}
 	roster := v.slot.roster
 	least := min(v.slot.cfg.AttestationWait, v.Chain.Hasten(roster.ownWait, v.ID.Slot))
-	v.wait = max(least, v.Chain.Hasten(roster.waitFor(v.Duties), v.ID.Slot))
+	v.wait = max(least, v.Chain.Hasten(roster.waitFor(slices.Values(v.Duties)), v.ID.Slot))
 	v.Pace.Ready = v.Pace.Opens.Add(v.wait)
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -15,9 +16,9 @@ import (
 
 // waitFor returns the wait for votes that must share one: of all that their pools want, the nearest to our own.
 // Where the pools want both more and less, it is our own. It is a time before Gloas, as the settings are.
-func (r *roster) waitFor(duties []duty.Duty) time.Duration {
+func (r *roster) waitFor(duties iter.Seq[duty.Duty]) time.Duration {
 	var shortest, longest time.Duration
-	for _, d := range duties {
+	for d := range duties {
 		if !d.Kind.WaitsForHead() || r.validatorOf(d) == nil {
 			continue
 		}

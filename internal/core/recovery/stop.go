@@ -19,7 +19,7 @@ func (m *Machine) Planned(epoch duty.Epoch) bool {
 	if list == nil || m.saved < m.lastSave {
 		return false
 	}
-	for index := range list.slots {
+	for index := range list.slots.All {
 		v := m.cluster.During(index, epoch)
 		if v == nil || !m.Guard.Cleared(v) {
 			continue

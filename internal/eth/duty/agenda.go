@@ -1,41 +1,66 @@
 package duty
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // Agenda returns all that may be done in a slot, given the duties that the beacon node issued for it and for
 // the slot SelectionLead later. A duty comes after the one that it needs. Most aggregates on it will not be selected.
-func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) (agenda []Duty) {
-	agenda = make([]Duty, 0, len(issued))
-	add := func(d Duty) {
-		if needed, ok := d.Kind.Needs(); ok && !c.RulesAt(d.Slot).HashBased {
-			agenda = append(agenda, d.As(needed))
+func (c *Chain) Agenda(issued, ahead []Duty, registers func(Duty) bool) []Duty {
+	return slices.Collect(c.AgendaOf(slices.Values(issued), slices.Values(ahead), registers))
+}
+
+// AgendaOf yields the Agenda, which is up to five duties for each attestation.
+func (c *Chain) AgendaOf(issued, ahead iter.Seq[Duty], registers func(Duty) bool) iter.Seq[Duty] {
+	return func(yield func(Duty) bool) {
+		var rules *Rules // of the slot, which is as a rule the same for all
+		var slot Slot
+		goesOn := true
+		add := func(d Duty) {
+			if needed, ok := d.Kind.Needs(); ok && !rules.HashBased {
+				goesOn = goesOn && yield(d.As(needed))
+			}
+			goesOn = goesOn && yield(d)
 		}
-		agenda = append(agenda, d)
-	}
-	for _, d := range issued {
-		add(d)
-		if d.Kind == KindProposal && c.RulesAt(d.Slot).Has(KindEnvelope) {
-			add(d.As(KindEnvelope)) // which is owed only if the block is self-built
+		for d := range issued {
+			if rules == nil || slot != d.Slot {
+				rules, slot = c.RulesAt(d.Slot), d.Slot
+			}
+			if c.addWhatFollows(d, rules, registers, add); !goesOn {
+				return
+			}
 		}
-		if d.Kind == KindAttestation && c.Aggregates(d.Slot) {
-			add(d.As(KindAggregate))
+		if c.AggregatorsPerCommittee == 0 {
+			return
 		}
-		if d.Kind == KindAttestation && c.RulesAt(d.Slot).Has(KindRegistration) && registers(d) {
-			add(d.As(KindRegistration)) // which makes it once an epoch, and spreads them evenly
-		}
-		for subnet := range uint64(SyncSubnets) {
-			if d.Subnets&(1<<subnet) != 0 && c.AggregatorsPerSyncSubnet > 0 && !c.RulesAt(d.Slot+1).HashBased {
-				add(Duty{Kind: KindContribution, Slot: d.Slot, Validator: d.Validator, CommitteeIndex: subnet})
+		for d := range ahead {
+			if d.Kind == KindAttestation && c.Aggregates(d.Slot) {
+				if d.Slot -= SelectionLead; !yield(d.As(KindEarlySelection)) {
+					return
+				}
 			}
 		}
 	}
-	for _, d := range ahead {
-		if d.Kind == KindAttestation && c.Aggregates(d.Slot) {
-			d.Slot -= SelectionLead
-			add(d.As(KindEarlySelection))
+}
+
+// addWhatFollows adds a duty that the node has issued, and those that go with it.
+func (c *Chain) addWhatFollows(d Duty, rules *Rules, registers func(Duty) bool, add func(Duty)) {
+	add(d)
+	if d.Kind == KindProposal && rules.Has(KindEnvelope) {
+		add(d.As(KindEnvelope)) // which is owed only if the block is self-built
+	}
+	if d.Kind == KindAttestation && c.AggregatorsPerCommittee > 0 && !rules.HashBased {
+		add(d.As(KindAggregate))
+	}
+	if d.Kind == KindAttestation && rules.Has(KindRegistration) && registers(d) {
+		add(d.As(KindRegistration)) // which makes it once an epoch, and spreads them evenly
+	}
+	for subnet := range uint64(SyncSubnets) {
+		if d.Subnets&(1<<subnet) != 0 && c.AggregatorsPerSyncSubnet > 0 && !c.RulesAt(d.Slot+1).HashBased {
+			add(Duty{Kind: KindContribution, Slot: d.Slot, Validator: d.Validator, CommitteeIndex: subnet})
 		}
 	}
-	return agenda
 }
 
 // PreparationLeads returns how many slots ahead of a proposal it is prepared for, the longest lead first.

@@ -15,22 +15,29 @@ const periodEpochs = 32
 // peerHistory holds how the peers have done. Only attestations count for absence, because every healthy member speaks unasked
 // in an attestation's first round. In a round with a leader, a Byzantine leader can make an honest member look silent.
 type peerHistory struct {
+	chain     *duty.Chain
 	period    duty.Epoch
 	now, past map[poolPeer]peerCounts
 	epoch     duty.Epoch // of the last duty
 	streaks   map[poolPeer]streak
-	served    map[peerSeat]duty.Epoch // of the last attestation that the peer did for a validator
-	sightings map[duty.ValidatorIndex]Sighting
-	anyAbsent bool                             // false only if no peer's present conduct is Absent
-	anyLies   bool                             // since the start
-	done      map[cluster.OperatorID]int       // attestations with us, since the start
-	linkedAt  map[cluster.OperatorID]time.Time // when a peer's last link came up
+	served    map[cluster.OperatorID]*duty.ByIndex[shortEpoch] // of the last attestation that a peer did for a validator
+	sightings duty.ByIndex[duty.Slot]                          // of each validator's last one
+	lapses    map[duty.ValidatorIndex][]lapse                  // in those, if there were any
+	anyAbsent bool                                             // false only if no peer's present conduct is Absent
+	anyLies   bool                                             // since the start
+	done      map[cluster.OperatorID]int                       // attestations with us, since the start
+	linkedAt  map[cluster.OperatorID]time.Time                 // when a peer's last link came up
 }
 
-type peerSeat struct {
-	peer      cluster.OperatorID
-	validator duty.ValidatorIndex
+func newPeerHistory(chain *duty.Chain) peerHistory {
+	return peerHistory{
+		chain: chain, served: map[cluster.OperatorID]*duty.ByIndex[shortEpoch]{},
+		lapses: map[duty.ValidatorIndex][]lapse{}, done: map[cluster.OperatorID]int{},
+	}
 }
+
+// shortEpoch is enough for an epoch that is forgotten within two periods. There is one for each peer of each seat.
+type shortEpoch uint16
 
 // streak has the epochs of the first and the last attestation that a peer has failed since it last did one.
 type streak struct {
@@ -42,12 +49,13 @@ type streak struct {
 func (s streak) long(present duty.Epoch) bool { return s.last > s.first && present > s.first+1 }
 
 func (h *peerHistory) extendStreak(key poolPeer, validator duty.ValidatorIndex, conduct Conduct) {
-	seat := peerSeat{key.peer, validator}
+	seats := h.served[key.peer]
+	if seats == nil {
+		seats = new(duty.ByIndex[shortEpoch])
+		h.served[key.peer] = seats
+	}
 	if conduct != Absent && conduct != Late {
-		if h.served == nil {
-			h.served = map[peerSeat]duty.Epoch{}
-		}
-		h.served[seat] = h.epoch
+		seats.Set(validator, shortEpoch(h.epoch))
 		delete(h.streaks, key)
 		return
 	}
@@ -56,8 +64,8 @@ func (h *peerHistory) extendStreak(key poolPeer, validator duty.ValidatorIndex, 
 		s.first = h.epoch
 	}
 	s.last = h.epoch
-	last, served := h.served[seat]
-	s.hadShare = s.hadShare || served && last+1 == h.epoch
+	last, served := seats.Get(validator)
+	s.hadShare = s.hadShare || served && last+1 == shortEpoch(h.epoch)
 	if h.streaks == nil {
 		h.streaks = map[poolPeer]streak{}
 	}
@@ -89,8 +97,16 @@ func (h *peerHistory) turnTo(epoch duty.Epoch) {
 		h.period, h.past, h.now = period, h.now, map[poolPeer]peerCounts{}
 		h.anyAbsent = true // a lie that is now forgotten may have hidden an absence
 		maps.DeleteFunc(h.streaks, func(key poolPeer, _ streak) bool { return h.past[key].Duties == 0 })
-		maps.DeleteFunc(h.served, func(_ peerSeat, last duty.Epoch) bool { return last+1 < epoch })
-		maps.DeleteFunc(h.sightings, func(_ duty.ValidatorIndex, s Sighting) bool { return s.Epoch+1 < epoch })
+		for _, seats := range h.served {
+			seats.DeleteFunc(func(_ duty.ValidatorIndex, last shortEpoch) bool { return shortEpoch(epoch)-last > 1 })
+		}
+		h.sightings.DeleteFunc(func(index duty.ValidatorIndex, s duty.Slot) bool {
+			isStale := h.chain.EpochOf(s)+1 < epoch
+			if isStale {
+				delete(h.lapses, index)
+			}
+			return isStale
+		})
 	}
 }
 
@@ -114,7 +130,8 @@ func (h *peerHistory) add(e *entry, epoch duty.Epoch) {
 		return
 	}
 	if e.alone() { // the fault is more likely ours than theirs, so we know nothing of them
-		delete(h.sightings, e.Duty.Validator)
+		h.sightings.Delete(e.Duty.Validator)
+		delete(h.lapses, e.Duty.Validator)
 		return
 	}
 	h.sight(e)

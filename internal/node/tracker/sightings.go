@@ -44,10 +44,7 @@ func (s Sighting) Shuns(peer cluster.OperatorID) bool {
 
 // sight notes an attestation in which we took part, and heard somebody.
 func (h *peerHistory) sight(e *entry) {
-	if h.sightings == nil {
-		h.sightings, h.done = map[duty.ValidatorIndex]Sighting{}, map[cluster.OperatorID]int{}
-	}
-	before, now := h.sightings[e.Duty.Validator], Sighting{Epoch: h.epoch, slot: e.Duty.Slot}
+	before, now := Sighting{lapses: h.lapses[e.Duty.Validator]}, Sighting{}
 	for _, member := range e.Trace.Members {
 		switch e.conduct(member) {
 		case Absent, Late:
@@ -58,15 +55,20 @@ func (h *peerHistory) sight(e *entry) {
 			h.done[member.ID]++
 		}
 	}
-	h.sightings[e.Duty.Validator] = now
+	h.sightings.Set(e.Duty.Validator, e.Duty.Slot)
+	if delete(h.lapses, e.Duty.Validator); len(now.lapses) > 0 {
+		h.lapses[e.Duty.Validator] = now.lapses
+	}
 }
 
 // Sighting returns that of a validator. It finds none that is older than the epoch before the present one.
 func (t *Tracker) Sighting(validator duty.ValidatorIndex, present duty.Epoch) (_ Sighting, found bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if s, found := t.peers.sightings[validator]; found && s.Epoch <= present && s.Epoch+1 >= present {
-		return s, true
+	if slot, found := t.peers.sightings.Get(validator); found {
+		if epoch := t.chain.EpochOf(slot); epoch <= present && epoch+1 >= present {
+			return Sighting{epoch, slot, t.peers.lapses[validator]}, true
+		}
 	}
 	return Sighting{}, false
 }

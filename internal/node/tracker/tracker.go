@@ -45,6 +45,7 @@ func New(self cluster.OperatorID, chain *duty.Chain) *Tracker {
 		self:       self,
 		chain:      chain,
 		deliveries: map[duty.Duty]delivery{},
+		peers:      newPeerHistory(chain),
 		disputes:   setbacks{},
 		droughts:   setbacks{},
 		rebuffs:    setbacks{},
