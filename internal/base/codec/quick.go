@@ -22,6 +22,7 @@ type shapeKind uint8
 const (
 	otherShape shapeKind = iota
 	unsignedShape
+	signedShape
 	boolShape
 	textShape
 	arrayShape
@@ -38,6 +39,8 @@ func shapeOf(t reflect.Type) *shape {
 		return &shape{kind: rawShape}
 	case reflect.Zero(t).CanUint():
 		return &shape{kind: unsignedShape}
+	case reflect.Zero(t).CanInt():
+		return &shape{kind: signedShape}
 	case t.Kind() == reflect.Bool:
 		return &shape{kind: boolShape}
 	case t.Kind() == reflect.String:
@@ -133,6 +136,13 @@ func (p *pass) value(s *shape, v reflect.Value) bool {
 		n, ok := p.head(majorUnsigned)
 		v.SetUint(n)
 		return ok && v.Uint() == n
+	case signedShape:
+		if len(*p) == 0 || (*p)[0]&0xe0 != majorUnsigned {
+			break
+		}
+		n, ok := p.head(majorUnsigned)
+		v.SetInt(int64(n))
+		return ok && n <= math.MaxInt64 && v.Int() == int64(n)
 	case boolShape:
 		v.SetBool(p.skip(cborTrue))
 		return v.Bool() || p.skip(cborFalse)

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"net"
 	"slices"
 
@@ -50,7 +51,8 @@ func (c *Cluster) checkOperators() error {
 
 // checkValidators returns the malformed validators, and what is wrong with the first.
 func (c *Cluster) checkValidators() (malformed map[duty.ValidatorIndex]bool, first error) {
-	malformed, keys := map[duty.ValidatorIndex]bool{}, make(map[tbls.PublicKey]duty.ValidatorIndex, len(c.validators))
+	malformed, keys := map[duty.ValidatorIndex]bool{}, map[tbls.PublicKey]duty.ValidatorIndex{}
+	mayRepeat := c.repeatedKeys()
 	for i, v := range c.validators {
 		err := c.checkValidator(v)
 		before := c.validators[max(i, 1)-1]
@@ -62,12 +64,32 @@ func (c *Cluster) checkValidators() (malformed map[duty.ValidatorIndex]bool, fir
 		case shared && other != v.Index:
 			err = fmt.Errorf("validators %d and %d have the same public key", other, v.Index)
 		default:
-			keys[v.PublicKey] = v.Index
+			if mayRepeat(&v.PublicKey) {
+				keys[v.PublicKey] = v.Index
+			}
 			continue
 		}
 		malformed[v.Index], first = true, cmp.Or(first, err)
 	}
 	return malformed, first
+}
+
+// repeatedKeys returns a test that is true of each key that occurs twice, and of hardly any other.
+// A map of all keys would take a large operator 60 MB, and a second of its start.
+func (c *Cluster) repeatedKeys() func(*tbls.PublicKey) bool {
+	seed := maphash.MakeSeed()
+	hashes := make([]uint64, len(c.validators))
+	for i, v := range c.validators {
+		hashes[i] = maphash.Bytes(seed, v.PublicKey[:])
+	}
+	slices.Sort(hashes)
+	repeated := map[uint64]bool{}
+	for i := 1; i < len(hashes); i++ {
+		if hashes[i] == hashes[i-1] {
+			repeated[hashes[i]] = true
+		}
+	}
+	return func(key *tbls.PublicKey) bool { return len(repeated) > 0 && repeated[maphash.Bytes(seed, key[:])] }
 }
 
 func (c *Cluster) checkValidator(v *Validator) error {

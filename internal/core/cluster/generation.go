@@ -37,20 +37,28 @@ type GenerationID struct {
 func (v *Validator) GenerationID() GenerationID { return GenerationID{v.PublicKey, v.Generation} }
 
 // sortValidators sorts by index and generation. A Validator is large, so each is moved only once.
-func sortValidators(validators []Validator) {
+// It returns where each lay before.
+func sortValidators(validators []Validator) (origins []int32) {
 	type key struct {
 		index      duty.ValidatorIndex
 		generation uint32
-		from       int
+		from       int32
 	}
 	keys := make([]key, len(validators))
 	for i := range validators {
-		keys[i] = key{validators[i].Index, validators[i].Generation, i}
+		keys[i] = key{validators[i].Index, validators[i].Generation, int32(i)}
 	}
 	slices.SortFunc(keys, func(a, b key) int {
-		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.generation, b.generation))
+		if a.index != b.index {
+			return cmp.Compare(a.index, b.index)
+		}
+		return cmp.Compare(a.generation, b.generation)
 	})
-	for start := range keys {
+	origins = make([]int32, len(keys))
+	for i := range keys {
+		origins[i] = keys[i].from
+	}
+	for start := range int32(len(keys)) {
 		first, to := validators[start], start
 		for keys[to].from != start {
 			from := keys[to].from
@@ -59,6 +67,7 @@ func sortValidators(validators []Validator) {
 		}
 		validators[to], keys[to].from = first, to
 	}
+	return origins
 }
 
 // During returns the generation of a validator that signs in an epoch, or nil.

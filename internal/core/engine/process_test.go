@@ -180,7 +180,7 @@ func (p *process) Go(_ time.Duration, work func(context.Context), done func()) {
 // The driver's beacon node. The test itself tells the listener of heads and duties.
 
 func (p *process) Chain(context.Context) (*duty.Chain, error) { return p.network.chain, nil }
-func (p *process) SetValidators([]beacon.FollowedValidator)   {}
+func (p *process) SetFollowed(beacon.Followed)                {}
 func (p *process) CheckSum(context.Context, duty.Sum) error   { return nil }
 
 func (p *process) Subscribe(context.Context, []duty.Duty) error { return nil }

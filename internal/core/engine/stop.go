@@ -16,10 +16,8 @@ func (e *Engine) OwesDuties() bool {
 	if len(e.slot.submits.actions) > 0 {
 		return true
 	}
-	for _, d := range e.roster.agenda(e.slot.number) {
-		if !d.Kind.Submitted() || d.Kind.Unhurried() || e.slot.past(d.Kind, d.Slot) {
-			continue
-		}
+	isOwed := func(k duty.Kind) bool { return k.Submitted() && !k.Unhurried() && !e.slot.past(k, e.slot.number) }
+	for d := range e.roster.agenda(e.slot.number, isOwed) {
 		if e.slot.knownUnselected(d) || e.slot.owedNothing(d) {
 			continue
 		}

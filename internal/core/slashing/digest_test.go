@@ -17,7 +17,7 @@ func TestTheTableServesOnlyAMessageThatIsSignedOften(t *testing.T) {
 	plain := tbls.Hash(root[:])
 
 	for _, allowed := range []bool{true, false} {
-		signer := NewSigner(new(cluster.Cluster), nil, nil, chain, nil)
+		signer := NewSigner(new(cluster.Cluster), Shares{}, nil, chain, nil)
 		if !allowed {
 			signer.NeverUseTable()
 		}
@@ -33,7 +33,7 @@ func TestTheTableServesOnlyAMessageThatIsSignedOften(t *testing.T) {
 func TestAMessageGetsItsTableAtOnceOnlyIfTheLastOneNeededATable(t *testing.T) {
 	chain := &duty.Chain{SlotsPerEpoch: 32}
 	chain.SetForks([]duty.Fork{{Name: duty.Fulu}})
-	signer := NewSigner(new(cluster.Cluster), nil, nil, chain, nil)
+	signer := NewSigner(new(cluster.Cluster), Shares{}, nil, chain, nil)
 	for slot, c := range []struct {
 		signatures int
 		atOnce     bool

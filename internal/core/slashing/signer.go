@@ -50,9 +50,30 @@ type SignResult struct {
 // Shares holds an operator's share for each generation of each validator.
 type Shares map[cluster.GenerationID]*tbls.SecretKey
 
+// Keyring is an operator's shares, in any form.
+type Keyring interface {
+	// ByPlace returns the share of each of a cluster's Validators, or nil.
+	ByPlace(*cluster.Cluster) SharesByPlace
+}
+
+// SharesByPlace is the Keyring of one cluster. A map would take twelve times the memory.
+type SharesByPlace []*tbls.SecretKey
+
+// ByPlace implements Keyring.
+func (s SharesByPlace) ByPlace(*cluster.Cluster) SharesByPlace { return s }
+
+// ByPlace implements Keyring.
+func (s Shares) ByPlace(c *cluster.Cluster) SharesByPlace {
+	shares := make(SharesByPlace, len(c.Validators()))
+	for place, v := range c.Validators() {
+		shares[place] = s[v.GenerationID()]
+	}
+	return shares
+}
+
 type keyring struct {
 	cluster *cluster.Cluster
-	shares  []*tbls.SecretKey // by place: a map would take twelve times the memory
+	shares  SharesByPlace
 }
 
 // Signer is the only code that signs duties with an operator's shares. The Signer takes nobody's word that a message is safe.
@@ -70,19 +91,15 @@ type Signer struct {
 }
 
 // NewSigner returns a signer for the validators of a cluster.
-func NewSigner(c *cluster.Cluster, shares Shares, guard *Guard, chain *duty.Chain, now func() time.Time) *Signer {
+func NewSigner(c *cluster.Cluster, shares Keyring, guard *Guard, chain *duty.Chain, now func() time.Time) *Signer {
 	s := &Signer{guard: guard, chain: chain, now: now, digests: map[duty.Kind]lastDigest{}}
 	s.Reseat(c, shares)
 	return s
 }
 
 // Reseat replaces the validators and shares, from the next Sign on. It may be called at any time.
-func (s *Signer) Reseat(c *cluster.Cluster, shares Shares) {
-	keys := &keyring{c, make([]*tbls.SecretKey, len(c.Validators()))}
-	for place, v := range c.Validators() {
-		keys.shares[place] = shares[v.GenerationID()]
-	}
-	s.keyring.Store(keys)
+func (s *Signer) Reseat(c *cluster.Cluster, shares Keyring) {
+	s.keyring.Store(&keyring{c, shares.ByPlace(c)})
 }
 
 // find returns the generation that signs a duty, and our share of that generation, or nil.

@@ -98,6 +98,9 @@ func (s dutySource) fetchSlots(
 				return dutyList{}, n.failed(r, err)
 			}
 			whole.dependentRoot = part.dependentRoot
+			if i == 0 && len(parts) > 1 && len(part.duties) > 0 { // appending alone would leave four times the list as garbage
+				whole.duties = make([]duty.Duty, 0, min(len(part.duties)*len(parts)*9/8, max(len(part.duties), len(s.indices))))
+			}
 			whole.duties = append(whole.duties, part.duties...)
 			whole.misnamed = append(whole.misnamed, part.misnamed...)
 			whole.syncSubnets = append(whole.syncSubnets, part.syncSubnets...)
@@ -108,7 +111,7 @@ func (s dutySource) fetchSlots(
 
 // only returns a source that takes the duties of some of its validators, and of no others.
 func (s dutySource) only(indices []duty.ValidatorIndex) dutySource {
-	s.validatorSet = &validatorSet{validators: s.validators, indices: indices, lookUp: s.lookUp}
+	s.validatorSet = setOf(indices, s.find)
 	return s
 }
 
@@ -152,7 +155,14 @@ func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyLi
 		return dutyList{}, errNoData
 	}
 	list := dutyList{dependentRoot: answer.DependentRoot}
-	seen := map[duty.Duty]bool{}
+	type turn struct {
+		slot      duty.Slot
+		validator duty.ValidatorIndex
+	}
+	seen := make(map[turn]bool, min(len(answer.Data), len(s.indices)))
+	if id.kind == duty.KindAttestation {
+		list.duties = slices.Grow(list.duties, min(len(answer.Data), len(s.indices)))
+	}
 	for _, a := range answer.Data {
 		v := s.find(a.Validator)
 		_, ours := slices.BinarySearch(s.indices, a.Validator)
@@ -168,10 +178,10 @@ func (s dutySource) parse(id listID, first, last duty.Slot, body []byte) (dutyLi
 		case ours && !a.PublicKey.mayName(v):
 			list.misnamed = append(list.misnamed, v.PublicKey)
 			continue
-		case !ours || seen[owed]:
+		case !ours || seen[turn{owed.Slot, owed.Validator}]:
 			continue
 		}
-		seen[owed] = true
+		seen[turn{owed.Slot, owed.Validator}] = true
 		if id.kind != duty.KindSyncMessage {
 			owed.CommitteeIndex, owed.CommitteeLength, owed.CommitteesAtSlot = a.Committee, a.Length, a.Committees
 			list.duties = append(list.duties, owed)
@@ -218,11 +228,16 @@ func (s dutySource) announce(ctx context.Context, list dutyList, now duty.Slot) 
 	if s.chain.AggregatorsPerCommittee == 0 {
 		return nil
 	}
-	ahead := slices.DeleteFunc(slices.Clone(list.duties), func(d duty.Duty) bool {
-		return d.Kind != duty.KindAttestation || d.Slot < now || !s.chain.Aggregates(d.Slot)
-	})
-	if len(ahead) == 0 {
-		return nil
+	for some := range slices.Chunk(list.duties, indicesAtOnce) {
+		ahead := slices.DeleteFunc(slices.Clone(some), func(d duty.Duty) bool {
+			return d.Kind != duty.KindAttestation || d.Slot < now || !s.chain.Aggregates(d.Slot)
+		})
+		if len(ahead) == 0 {
+			continue
+		}
+		if err := s.client.post(ctx, subscription(ahead, false)); err != nil {
+			return err
+		}
 	}
-	return s.client.post(ctx, subscription(ahead, false))
+	return nil
 }

@@ -154,7 +154,7 @@ func (c *Client) Proposals(
 	ctx context.Context, chain *duty.Chain, epoch duty.Epoch,
 	indices []duty.ValidatorIndex, lookUp func(duty.ValidatorIndex) FollowedValidator,
 ) ([]duty.Duty, error) {
-	source := dutySource{client: c, chain: chain, validatorSet: &validatorSet{indices: indices, lookUp: lookUp}}
+	source := dutySource{client: c, chain: chain, validatorSet: setOf(indices, lookUp)}
 	list, err := source.fetch(ctx, listID{duty.KindProposal, epoch}, requestTimeout)
 	return list.duties, err
 }

@@ -28,7 +28,7 @@ type Listener interface {
 	Notice(slog.Level, string)
 }
 
-// Follow reports heads, and the duties of SetValidators' validators in this epoch and the next, until ctx ends.
+// Follow reports heads, and the duties of SetFollowed's validators in this epoch and the next, until ctx ends.
 // It also keeps the nodes told of fee recipients and subnets. chain is what Chain returned.
 func (c *Client) Follow(ctx context.Context, chain *duty.Chain, now func() time.Time, l Listener) {
 	f := &follower{
@@ -213,7 +213,7 @@ func (f *follower) refresh(ctx context.Context) time.Duration {
 	if f.lists.Look(wall, mono) {
 		wait.Signal(f.prepareAgain)
 	}
-	if len(f.validators) == 0 {
+	if len(f.indices) == 0 {
 		return f.chain.SlotLength
 	}
 	requests, idle := f.lists.Due(wall, mono)

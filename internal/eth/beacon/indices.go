@@ -50,12 +50,17 @@ func (d *doubts) hear(set *validatorSet, list dutyList, err error) {
 }
 
 // unlistedIn returns, in order, the indices that have no duty in a list.
-func (s *validatorSet) unlistedIn(list dutyList) []duty.ValidatorIndex {
-	listed := make(map[duty.ValidatorIndex]bool, len(list.duties))
-	for _, owed := range list.duties {
-		listed[owed.Validator] = true
+func (s *validatorSet) unlistedIn(list dutyList) (unlisted []duty.ValidatorIndex) {
+	var listed duty.ByIndex[struct{}]
+	for i := range list.duties {
+		listed.Set(list.duties[i].Validator, struct{}{})
 	}
-	return slices.DeleteFunc(slices.Clone(s.indices), func(i duty.ValidatorIndex) bool { return listed[i] })
+	for _, index := range s.indices {
+		if _, found := listed.Get(index); !found {
+			unlisted = append(unlisted, index)
+		}
+	}
+	return unlisted
 }
 
 // inTurn returns the doubted indices, from the one whose turn it is. The next call begins a request's worth later.

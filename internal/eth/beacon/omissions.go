@@ -60,9 +60,9 @@ func (c *Client) Omitted(epoch duty.Epoch) (count int, empty bool) {
 	o := &c.omissions
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, index := range o.lists[epoch].unlisted {
-		_, before := slices.BinarySearch(o.lists[epoch-1].unlisted, index)
-		if since, active := o.activeSince[index]; active && before && since < epoch {
+	for index, since := range o.activeSince {
+		_, now := slices.BinarySearch(o.lists[epoch].unlisted, index)
+		if _, before := slices.BinarySearch(o.lists[epoch-1].unlisted, index); now && before && since < epoch {
 			count++
 		}
 	}

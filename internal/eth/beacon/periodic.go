@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -200,14 +201,18 @@ func (r *reviewer) reviewForks(ctx context.Context) {
 // reviewValidators reports changes in the validators' statuses. It changes no duty:
 // the node keeps listing the duties of an exiting or slashed validator for as long as they are owed.
 func (r *reviewer) reviewValidators(ctx context.Context) error {
-	followed := r.client.validators.Load().validators
-	keys := make([]tbls.PublicKey, 0, len(followed))
-	for _, v := range followed {
-		keys = append(keys, v.PublicKey)
-	}
-	states, err := r.client.lookUp(ctx, keys, object{"statuses": unusual})
-	if err != nil {
-		return err
+	followed, states := r.client.validators.Load(), map[tbls.PublicKey]ValidatorState{}
+	var keys []tbls.PublicKey
+	for some := range slices.Chunk(followed.indices, idsAtOnce) {
+		keys = keys[:0]
+		for _, index := range some {
+			keys = append(keys, followed.find(index).PublicKey)
+		}
+		found, err := r.client.lookUp(ctx, keys, object{"statuses": unusual})
+		if err != nil {
+			return err
+		}
+		maps.Copy(states, found)
 	}
 	statuses, changed := map[duty.ValidatorIndex]ValidatorStatus{}, map[ValidatorStatus][]duty.ValidatorIndex{}
 	for _, s := range states {

@@ -341,3 +341,7 @@ func (n *fakeNode) announce(ctx context.Context, stream *io.PipeWriter, slot uin
 		}
 	}
 }
+
+func (c *Client) SetValidators(validators []FollowedValidator) {
+	c.SetFollowed(Followed{Listed: validators})
+}

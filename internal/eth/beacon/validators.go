@@ -2,8 +2,11 @@ package beacon
 
 import (
 	"cmp"
+	"encoding/hex"
 	"slices"
 	"sort"
+	"strconv"
+	"sync/atomic"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
@@ -24,12 +27,30 @@ func (v FollowedValidator) equal(other FollowedValidator) bool {
 	return sameIzarKey && v.Index == other.Index && v.PublicKey == other.PublicKey && slices.Equal(v.Policies, other.Policies)
 }
 
+// Followed is the validators whose duties Follow reports. A large operator has most of them in memory already.
+type Followed struct {
+	// Listed has, in any order, each one with an IzarKey, and any others.
+	Listed []FollowedValidator
+	// Rest has the indices of all others, in order. Find returns one of those, and may be called anywhere.
+	Rest []duty.ValidatorIndex
+	Find func(duty.ValidatorIndex) FollowedValidator
+}
+
 // validatorSet never changes.
 type validatorSet struct {
-	validators []FollowedValidator   // by index; a map would take half as much again
-	indices    []duty.ValidatorIndex // in order
+	validators []FollowedValidator   // by index
+	indices    []duty.ValidatorIndex // in order: of those, and of the ones that lookUp has
 
-	lookUp func(duty.ValidatorIndex) FollowedValidator // if set, it takes the place of validators
+	lookUp atomic.Pointer[finder] // or nil. It may be replaced by one that gives the same answers
+}
+
+type finder = func(duty.ValidatorIndex) FollowedValidator
+
+// setOf returns a set that has no list of its own.
+func setOf(indices []duty.ValidatorIndex, lookUp finder) *validatorSet {
+	s := &validatorSet{indices: indices}
+	s.lookUp.Store(&lookUp)
+	return s
 }
 
 // newValidatorSet keeps only one of several validators with one index.
@@ -46,45 +67,55 @@ func newValidatorSet(validators []FollowedValidator) *validatorSet {
 
 // find returns the zero value for an index that is not in the set.
 func (s *validatorSet) find(index duty.ValidatorIndex) FollowedValidator {
-	if s.lookUp != nil {
-		return s.lookUp(index)
-	}
 	at, found := sort.Find(len(s.validators), func(i int) int { return cmp.Compare(index, s.validators[i].Index) })
-	if !found {
-		return FollowedValidator{}
+	if found {
+		return s.validators[at]
 	}
-	return s.validators[at]
+	if lookUp := s.lookUp.Load(); lookUp != nil {
+		return (*lookUp)(index)
+	}
+	return FollowedValidator{}
 }
 
 // preparation returns the body of a request that names some validators' fee recipients, each for its own epoch.
+// It goes out for every seat in every epoch, and encoding/json would take five times as long.
 func (s *validatorSet) preparation(epochOf func(duty.ValidatorIndex) duty.Epoch, indices []duty.ValidatorIndex) []byte {
-	type recipient struct {
-		FeeRecipient duty.Address        `json:"fee_recipient"`
-		Validator    duty.ValidatorIndex `json:"validator_index,string"`
-	}
-	recipients := make([]recipient, len(indices))
+	body := append(make([]byte, 0, 96*len(indices)), '[')
 	for i, index := range indices {
+		if i > 0 {
+			body = append(body, ',')
+		}
 		inForce, _ := duty.PolicyAt(s.find(index).Policies, epochOf(index))
-		recipients[i] = recipient{inForce.Policy.FeeRecipient, index}
+		body = hex.AppendEncode(append(body, `{"fee_recipient":"0x`...), inForce.Policy.FeeRecipient[:])
+		body = strconv.AppendUint(append(body, `","validator_index":"`...), uint64(index), 10)
+		body = append(body, `"}`...)
 	}
-	return encode(recipients)
+	return append(body, ']')
 }
 
 // changesIn reports whether any validator's policy changes at the start of an epoch.
 func (s *validatorSet) changesIn(epoch duty.Epoch) bool {
-	for _, v := range s.validators {
-		if slices.ContainsFunc(v.Policies, func(change duty.PolicyChange) bool { return change.From == epoch }) {
+	for _, index := range s.indices {
+		if slices.ContainsFunc(s.find(index).Policies, func(change duty.PolicyChange) bool { return change.From == epoch }) {
 			return true
 		}
 	}
 	return false
 }
 
-// SetValidators says whose duties Follow reports, before it starts or while it runs. It does not wait.
+// SetFollowed says whose duties Follow reports, before it starts or while it runs. It does not wait.
 // After a change every list is fetched again, and until then the listener's lists stand.
-func (c *Client) SetValidators(validators []FollowedValidator) {
-	set := newValidatorSet(validators)
-	if slices.EqualFunc(set.validators, c.validators.Load().validators, FollowedValidator.equal) {
+func (c *Client) SetFollowed(followed Followed) {
+	set, before := newValidatorSet(followed.Listed), c.validators.Load()
+	if len(followed.Rest) > 0 {
+		set.indices = append(set.indices, followed.Rest...)
+		slices.Sort(set.indices)
+		set.indices = slices.Compact(set.indices)
+		set.lookUp.Store(&followed.Find)
+	}
+	differs := func(index duty.ValidatorIndex) bool { return !set.find(index).equal(before.find(index)) }
+	if slices.Equal(set.indices, before.indices) && !slices.ContainsFunc(set.indices, differs) {
+		before.lookUp.Store(new(set.find)) // or the memory behind the earlier one would stay
 		return
 	}
 	c.validators.Store(set)

@@ -111,11 +111,9 @@ func (c *Contents) byAge(past iter.Seq2[[]byte, int]) vault.Whole {
 
 // shares yields each share, certified or pending.
 func (c *Contents) shares(yield func(*tbls.SecretKey) bool) {
-	for _, v := range c.Validators.Scan {
-		for i := range v.Generations {
-			if share := v.Generations[i].Share; share != nil && !yield(share) {
-				return
-			}
+	for _, held := range c.Validators.Shares {
+		if held.Share != nil && !yield(held.Share) {
+			return
 		}
 	}
 	for _, p := range c.Pending {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
@@ -33,10 +34,12 @@ func (c *Contents) checkUsable() error {
 
 // mend drops what v0.1.0 could save, and no start can use.
 func (c *Contents) mend() {
-	for key, v := range c.Validators.Scan {
+	dropIfEmpty := func(key tbls.PublicKey, v ValidatorShares) bool {
 		if len(v.Generations) == 0 {
 			c.Validators.Delete(key)
 		}
+		return true
 	}
+	c.Validators.walk(func(r *row) bool { return r.rest != wholePattern || dropIfEmpty(r.key, *r.pattern) }, dropIfEmpty)
 	maps.DeleteFunc(c.Peers, isBlank)
 }

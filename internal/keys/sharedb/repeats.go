@@ -2,46 +2,80 @@ package sharedb
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
 // repeats lets validators share one copy of a list of members or of policies. No such list ever changes.
-// That saves a large operator a tenth of its memory.
+// That saves a large operator a tenth of its memory. It keeps those lists and the share keys in slabs, since the garbage
+// collector pays for each object that it marks.
 type repeats struct {
-	seed       maphash.Seed
-	committees map[uint64][]manifest.Member
-	policies   map[uint64][]duty.PolicyChange
+	committees distinct[manifest.Member]
+	policies   distinct[duty.PolicyChange]
+	shareKeys  slab[tbls.PublicKey]
 }
 
-func newRepeats() repeats {
-	return repeats{maphash.MakeSeed(), map[uint64][]manifest.Member{}, map[uint64][]duty.PolicyChange{}}
-}
+func newRepeats() *repeats { return new(repeats) }
 
 // share replaces each of a validator's lists by an equal one that came before. Nobody else may have the validator yet.
-func (r repeats) share(v *ValidatorShares) {
-	v.Policies = firstCopy(r.seed, r.policies, v.Policies)
+func (r *repeats) share(v *ValidatorShares) {
+	v.Policies = r.policies.firstCopy(v.Policies)
 	for i := range v.Generations {
 		sharing := &v.Generations[i].Sharing
-		sharing.Members = firstCopy(r.seed, r.committees, sharing.Members)
-		sharing.Former = firstCopy(r.seed, r.committees, sharing.Former)
+		sharing.Members = r.committees.firstCopy(sharing.Members)
+		sharing.Former = r.committees.firstCopy(sharing.Former)
+		sharing.Shares = r.shareKeys.copyOf(sharing.Shares)
 	}
 }
 
-func firstCopy[T comparable](seed maphash.Seed, seen map[uint64][]T, list []T) []T {
+// distinct has one copy of each list that it has seen. Its zero value is empty.
+type distinct[T comparable] struct {
+	byHash map[uint64][]T
+	slab[T]
+}
+
+var listSeed = maphash.MakeSeed()
+
+func (d *distinct[T]) firstCopy(list []T) []T {
 	if len(list) == 0 {
 		return list
 	}
-	var hash maphash.Hash
-	hash.SetSeed(seed)
+	var sum uint64
 	for _, item := range list {
-		maphash.WriteComparable(&hash, item)
+		sum = bits.RotateLeft64(sum, 5) ^ maphash.Comparable(listSeed, item)
 	}
-	sum := hash.Sum64()
-	if !slices.Equal(seen[sum], list) {
-		seen[sum] = slices.Clip(list) // so an append makes a copy
+	first := d.byHash[sum]
+	if !slices.Equal(first, list) {
+		if d.byHash == nil {
+			d.byHash = map[uint64][]T{}
+		}
+		first = d.copyOf(list)
+		d.byHash[sum] = first
 	}
-	return seen[sum]
+	return first
+}
+
+// slab puts short lists side by side. One that lives keeps its neighbours in memory, so none may hold a secret.
+type slab[T any] struct {
+	free []T
+	used int
+}
+
+// copyOf returns a list with no room to spare, so an append makes a copy.
+func (s *slab[T]) copyOf(list []T) []T {
+	const mostItems = 1024
+	n := len(list)
+	if n == 0 {
+		return list
+	}
+	if s.used += n; n > len(s.free) {
+		s.free = make([]T, max(n, min(s.used/8, mostItems)))
+	}
+	kept := s.free[:n:n]
+	s.free = s.free[copy(kept, list):]
+	return kept
 }

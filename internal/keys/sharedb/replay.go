@@ -51,15 +51,8 @@ func replayWith(opened *vault.Opened, repair func(*Contents)) (c *Contents, err 
 	}
 	table.trim(&c.Validators)
 	repair(c)
-	for _, v := range c.Validators.Scan {
-		for i := range v.Generations {
-			if v.Generations[i].Share == erasedShare {
-				return nil, errMisfit
-			}
-		}
-	}
-	for _, p := range c.Pending {
-		if p.Share == erasedShare {
+	for share := range c.shares {
+		if share == erasedShare {
 			return nil, errMisfit
 		}
 	}
@@ -123,7 +116,7 @@ func decodeChange(data []byte) (*difference, error) {
 }
 
 // complete gives a stored change that follows c its shares, and the generations that it keeps.
-func (d *difference) complete(c *Contents, shares sharesByName, repeats repeats) (err error) {
+func (d *difference) complete(c *Contents, shares sharesByName, repeats *repeats) (err error) {
 	next, f := &d.news, &d.footer
 	d.before = c
 	for i, key := range slices.SortedFunc(next.Validators.Keys, tbls.PublicKey.Compare) {

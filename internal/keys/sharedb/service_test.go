@@ -45,7 +45,7 @@ func TestEachEpochHasOneGenerationInService(t *testing.T) {
 		for epoch := range duty.Epoch(4) {
 			if v := served.During(1, epoch); v == nil {
 				got = append(got, -1)
-			} else if got = append(got, int(v.Generation)); shares[v.GenerationID()] != keys.Secrets[1].Shares[v.GenerationID()] {
+			} else if got = append(got, int(v.Generation)); shares[v.Place()] != keys.Secrets[1].Shares[v.GenerationID()] {
 				t.Errorf("epoch %d has the wrong share", epoch)
 			}
 		}

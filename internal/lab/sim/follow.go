@@ -19,9 +19,9 @@ type stream struct {
 	hasPayload bool            // of that head
 }
 
-func (c *client) SetValidators(followed []beacon.FollowedValidator) {
-	var validators []duty.ValidatorIndex
-	for _, v := range followed {
+func (c *client) SetFollowed(followed beacon.Followed) {
+	validators := slices.Clone(followed.Rest)
+	for _, v := range followed.Listed {
 		validators = append(validators, v.Index)
 	}
 	if slices.Sort(validators); !slices.Equal(validators, c.validators) {

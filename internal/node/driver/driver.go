@@ -57,6 +57,8 @@ type Folder struct {
 	ShareDB ShareDB
 	Tables  Tables // may be nil if no validator has a leanXMSS key
 	Links   Links
+	// Seats may be nil. They spare the loop a step of seconds, unless the share database changes before the engine starts.
+	Seats *Seats
 	// CheckStart is called once each start is placed, and must not wait. The views go to HearView.
 	// It may be nil if no validator has a pool.
 	CheckStart func(recovery.Start)
@@ -77,7 +79,7 @@ type Driver struct {
 	chain    *duty.Chain // nil until a beacon node has named it
 	asking   bool        // for the chain
 
-	knownShares map[shortID]bool // those from before this process, and those that the store has been told of
+	knownShares []shortID // in order: those from before this process, and those that the store has been told of
 
 	checked  recovery.Start // the last that was given to CheckStart
 	stamping stamping

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -9,6 +10,8 @@ import (
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
 
 // The engine gives a signing limit only on a fresh reading of the beacon nodes' clocks, which the first question orders.
@@ -23,32 +26,62 @@ func (d *Driver) Reseat() {
 	if d.Running() {
 		d.noteNewShares()
 		d.reseats.push(struct{}{})
+	} else if f := d.folder; f != nil && f.Seats != nil && f.Seats.of != f.ShareDB.Contents() {
+		f.Seats = nil // they may have a share that is erased
 	}
 }
 
 func (d *Driver) reseat([]struct{}) (done func()) {
-	inService, shares := d.takeSeats()
+	inService, shares := d.takeSeats(nil)
 	d.signer.Reseat(inService, shares)
 	return func() { d.step(engine.Reseat{Cluster: inService}) }
 }
 
-// takeSeats returns the validators and shares that the share database lets us sign with now.
-// It also has the beacon client follow every validator whose duties may become ours.
-func (d *Driver) takeSeats() (*cluster.Cluster, slashing.Shares) {
-	contents := d.folder.ShareDB.Contents()
-	followed := make([]beacon.FollowedValidator, 0, contents.Validators.Len())
+// Seats is what the driver makes of one state of the share database. For 500,000 seats that takes seconds.
+type Seats struct {
+	of       *sharedb.Contents
+	cluster  *cluster.Cluster
+	shares   slashing.SharesByPlace
+	followed beacon.Followed // every validator whose duties may become ours
+	leftOut  error
+}
+
+// SeatsOf may be called anywhere.
+func SeatsOf(contents *sharedb.Contents) *Seats {
+	served, shares, err := contents.InService()
+	followed := beacon.Followed{Find: func(index duty.ValidatorIndex) beacon.FollowedValidator {
+		if v := served.Validator(index); v != nil {
+			return beacon.FollowedValidator{Index: index, PublicKey: v.PublicKey, Policies: v.Policies}
+		}
+		return beacon.FollowedValidator{}
+	}}
+	followed.Rest = make([]duty.ValidatorIndex, 0, len(served.Validators()))
 	for key, v := range contents.Validators.Scan {
-		if v.Indexed && v.Held() {
-			followed = append(followed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, IzarKey: v.Izar.Key(), Policies: v.Policies})
+		switch {
+		case !v.Indexed || !v.Held():
+		case v.Izar == nil && followed.Find(v.Index).PublicKey == key:
+			followed.Rest = append(followed.Rest, v.Index)
+		default:
+			followed.Listed = append(followed.Listed, beacon.FollowedValidator{Index: v.Index, PublicKey: key, IzarKey: v.Izar.Key(), Policies: v.Policies})
 		}
 	}
-	d.cfg.Beacon.SetValidators(followed)
-	inService, shares, err := contents.InService()
-	if err != nil {
-		d.cfg.Log.Error("some validators are left out; tell their pool", "error", err)
+	slices.Sort(followed.Rest)
+	return &Seats{contents, served, shares, followed, err}
+}
+
+// takeSeats returns the validators and shares that the share database lets us sign with now, and tells the beacon client.
+// It uses ready if that is still right. ready may be nil.
+func (d *Driver) takeSeats(ready *Seats) (*cluster.Cluster, slashing.Keyring) {
+	seats := ready
+	if contents := d.folder.ShareDB.Contents(); seats == nil || seats.of != contents {
+		seats = SeatsOf(contents)
 	}
-	d.inService.Store(inService)
-	return inService, shares
+	d.cfg.Beacon.SetFollowed(seats.followed)
+	if seats.leftOut != nil {
+		d.cfg.Log.Error("some validators are left out; tell their pool", "error", seats.leftOut)
+	}
+	d.inService.Store(seats.cluster)
+	return seats.cluster, seats.shares
 }
 
 // InService returns the seats that were last handed to the engine, or nil until then. It may be called anywhere.

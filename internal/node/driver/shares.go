@@ -3,6 +3,7 @@ package driver
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -15,27 +16,25 @@ type shareID struct {
 	generation uint32
 }
 
-// shortID stands for a shareID in a quarter of the memory. If two shares had the same one,
+// shortID stands for a shareID in a sixth of the memory. If two shares had the same one,
 // the later would only count as old, and a vouch for it would be refused.
-type shortID struct {
-	key        [8]byte
-	generation uint32
+type shortID uint64
+
+func (id shareID) short() shortID {
+	return shortID(binary.LittleEndian.Uint64(id.key[len(id.key)-8:]) + uint64(id.generation))
 }
 
-func (id shareID) short() shortID { return shortID{[8]byte(id.key[len(id.key)-8:]), id.generation} }
-
-// sharesIn returns every share in a share database. The pending shares count too: in a vault that was restored,
+// sharesIn returns every share in a share database, in order. The pending shares count too: in a vault that was restored,
 // a pending share may be one with which we have signed.
-func sharesIn(contents *sharedb.Contents) map[shortID]bool {
-	shares := map[shortID]bool{}
-	for key, v := range contents.Validators.Scan {
-		for _, g := range v.Generations {
-			shares[shareID{key, g.Generation}.short()] = true
-		}
+func sharesIn(contents *sharedb.Contents) []shortID {
+	shares := make([]shortID, 0, contents.Validators.Len()+len(contents.Pending))
+	for key, held := range contents.Validators.Shares {
+		shares = append(shares, shareID{key, held.Generation}.short())
 	}
 	for _, p := range contents.Pending {
-		shares[shareID{p.PublicKey, p.Generation}.short()] = true
+		shares = append(shares, shareID{p.PublicKey, p.Generation}.short())
 	}
+	slices.Sort(shares)
 	return shares
 }
 
@@ -43,12 +42,10 @@ func sharesIn(contents *sharedb.Contents) map[shortID]bool {
 // A person may vouch for such a share, because the store has seen all that was done with it.
 func (d *Driver) noteNewShares() {
 	var added []shareID
-	for key, v := range d.folder.ShareDB.Contents().Validators.Scan {
-		for _, g := range v.Generations {
-			id := shareID{key, g.Generation}
-			if g.Share != nil && !d.knownShares[id.short()] {
-				added = append(added, id)
-			}
+	for key, held := range d.folder.ShareDB.Contents().Validators.Shares {
+		id := shareID{key, held.Generation}
+		if _, known := slices.BinarySearch(d.knownShares, id.short()); held.Share != nil && !known {
+			added = append(added, id)
 		}
 	}
 	if len(added) == 0 {
@@ -59,8 +56,9 @@ func (d *Driver) noteNewShares() {
 		return cmp.Or(bytes.Compare(a.key[:], b.key[:]), cmp.Compare(a.generation, b.generation))
 	})
 	for _, id := range added {
-		d.knownShares[id.short()] = true
+		d.knownShares = append(d.knownShares, id.short())
 		d.folder.Store.NoteNewShare(id.key, id.generation)
 	}
+	slices.Sort(d.knownShares)
 	d.writes.push(write{})
 }

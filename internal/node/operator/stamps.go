@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"path/filepath"
-	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/base/tpm"
@@ -57,13 +56,17 @@ func (l leaving) Close() error {
 	return nil
 }
 
-// twinJudge returns a driver.Folder.RunsTwice. It takes the committees from the vault, since the engine may not run yet.
+// twinJudge returns a driver.Folder.RunsTwice. It takes the committees from the vault until the engine runs.
 func (o *operator) twinJudge() func() bool {
-	committees := sync.OnceValue(func() *cluster.Cluster {
-		inService, _, _ := o.shareDB.Contents().InService() // the driver reports the validators that are left out
-		return inService
-	})
+	var early *cluster.Cluster
 	return func() bool {
-		return monitor.Snapshot{Cluster: committees(), Status: monitor.Status{Links: o.countLinks()}}.RunsTwice()
+		committees := o.driver.InService()
+		if committees != nil {
+			early = nil
+		} else if committees = early; early == nil {
+			early, _, _ = o.shareDB.Contents().InService() // the driver reports the validators that are left out
+			committees = early
+		}
+		return monitor.Snapshot{Cluster: committees, Status: monitor.Status{Links: o.countLinks()}}.RunsTwice()
 	}
 }
