@@ -29,7 +29,7 @@ func expectRegistrationAfterWatermark(t *testing.T, generation uint32) {
 			seat.Generation, seat.LowWatermark.Target = generation, imported
 			validators = append(validators, seat)
 		}
-		reseated, err := cluster.Sift(served.Network, served.Operators(), validators)
+		reseated, _, err := cluster.Sift(served.Network, served.Operators(), validators)
 		if err != nil {
 			t.Fatal(err)
 		}

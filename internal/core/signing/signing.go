@@ -144,10 +144,15 @@ func (m *Machine) Requests() []slashing.SignRequest {
 	requests := m.early
 	m.early = nil
 	requests = append(requests, m.takeNewlyPlanned()...)
+	var fresh []partialSet
+	if len(m.sets) == 0 {
+		fresh, requests = make([]partialSet, 0, len(m.Duties)), slices.Grow(requests, len(m.Duties))
+	}
 	for _, d := range m.Duties {
 		set := m.sets[d.Validator]
 		if set == nil {
-			set = &partialSet{duty: d, validator: m.desk.validatorOf(d), message: m.Message}
+			fresh = append(fresh[len(fresh):], partialSet{duty: d, validator: m.desk.validatorOf(d), message: m.Message})
+			set = &fresh[0]
 			m.sets[d.Validator] = set
 			m.reuseRegistration(set)
 		}

@@ -8,7 +8,7 @@ func (g *Guard) ForgetGenerations(keys cluster.Keys) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	cluster.DeleteGenerations(g.adopted, keys)
-	cluster.DeleteGenerations(g.lowestSources, keys)
+	g.lowestSources.forget(keys)
 	cluster.DeleteGenerations(g.peersPlanned, keys)
 	cluster.DeleteGenerations(g.sealsFound, keys)
 }

@@ -121,6 +121,7 @@ func (s *Signer) Sign(requests []SignRequest) []SignResult {
 	stored := s.Commit()
 
 	var batch partialBatch
+	s.forgetRoots()
 	for i := range results {
 		r := &results[i]
 		switch {

@@ -20,6 +20,9 @@ const (
 	spareEntries = 4096
 )
 
+// mostSpare is for how many entries the memory of a commit is kept. An epoch's plans would else be 270 bytes a seat of garbage.
+const mostSpare = 1 << 15
+
 // Owner says whose store it is.
 type Owner struct {
 	Network  duty.Root // the genesis validators root
@@ -36,6 +39,7 @@ type Store struct {
 	memory   sync.Mutex // never held during I/O
 	table    table
 	staged   []entry
+	spare    []entry // the last that were taken, whose memory staged takes in turn
 	stamping stamping
 	ahead    map[entry]bool // staged or in the log, though the table may lack them: see ahead.go
 	aheadFor duty.Slot
@@ -43,6 +47,7 @@ type Store struct {
 	writer  sync.Mutex // taken before memory
 	log     disk.File  // nil unless all in the file is known to be durable
 	logged  int        // entries in the file
+	encoded []byte     // the memory of the last write
 	corrupt bool       // the corrupt file may still have the log's name
 	closed  bool
 	tidied  bool       // somebody calls Tidy
@@ -146,6 +151,23 @@ func (s *Store) find(validator tbls.PublicKey) entry {
 	return s.table.find(validator)
 }
 
+// place returns a validator's place in the table, if it has one.
+func (s *Store) place(validator tbls.PublicKey) (_ int, found bool) {
+	s.memory.Lock()
+	defer s.memory.Unlock()
+	if len(s.table.places) == 0 {
+		return 0, false
+	}
+	place := int(*s.table.placeOf(&validator))
+	return place - 1, place > 0
+}
+
+func (s *Store) givePlace(validator tbls.PublicKey) int {
+	s.memory.Lock()
+	defer s.memory.Unlock()
+	return s.table.givePlace(&validator)
+}
+
 // adoptedIn returns the adopted plans whose slots lie in a range, by generation. It leaves out a validator with a
 // later plan of our own. Every clock is wrong then, and the adopted plan would take the lowest source under that one's.
 func (s *Store) adoptedIn(from, until duty.Slot) map[cluster.GenerationID]Plan {
@@ -228,7 +250,11 @@ func (s *Store) unwritten(growth int) (entries []entry, whole bool, _ stamping) 
 	whole = s.log == nil || s.outgrows(growth)
 	if entries, s.staged = s.staged, nil; whole {
 		s.ahead = nil // the new log will lack them
-		return slices.Clone(s.table.entries), true, s.stamping
+		return slices.DeleteFunc(slices.Clone(s.table.entries), isBlank), true, s.stamping
+	}
+	s.staged, s.spare = s.spare[:0], nil
+	if cap(entries) <= mostSpare {
+		s.spare = entries // no writer is left when it is next used
 	}
 	return entries, false, s.stamping
 }
@@ -239,7 +265,11 @@ func (s *Store) extend(entries []entry) error {
 	}
 	settled := s.logged
 	s.logged += len(entries)
-	return disk.WriteSynced(s.log, appendEntries(nil, entries, settled))
+	encoded := appendEntries(s.encoded[:0], entries, settled)
+	if len(entries) <= mostSpare {
+		s.encoded = encoded
+	}
+	return disk.WriteSynced(s.log, encoded)
 }
 
 func (s *Store) rewrite(entries []entry) error {

@@ -14,6 +14,8 @@ type Basis [8]byte
 
 // BasisOf returns the Basis of a partial on a signing root, by the share that has this public key.
 func BasisOf(signingRoot duty.Root, share tbls.PublicKey) Basis {
-	digest := sha256.Sum256(append(signingRoot[:], share[:]...))
+	var both [len(signingRoot) + len(share)]byte
+	copy(both[copy(both[:], signingRoot[:]):], share[:])
+	digest := sha256.Sum256(both[:])
 	return Basis(digest[:len(Basis{})])
 }

@@ -3,6 +3,9 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"reflect"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -11,11 +14,16 @@ var ErrMalformed = errors.New("malformed frame")
 
 // Encode returns a frame's bytes, stamped with the sender's clock to the millisecond.
 func Encode(sent time.Time, f Frame) []byte {
-	c := coder{bytes: append(make([]byte, 0, 384), f.tag())}
+	c := writers.Get().(*coder)
+	defer writers.Put(c)
+	c.bytes = append(c.bytes[:0], f.tag())
 	c.moment(&sent)
-	f.code(&c)
-	return c.bytes
+	f.code(c)
+	return slices.Clone(c.bytes)
 }
+
+// writers keep their memory, so that a frame is allocated once, and at its size.
+var writers = sync.Pool{New: func() any { return new(coder) }}
 
 // Decode reads a frame and its stamp from untrusted bytes, which the frame may keep.
 func Decode(b []byte) (f Frame, sent time.Time, err error) {
@@ -162,9 +170,11 @@ func list[T any](c *coder, field *[]T, most uint64, item func(*coder, *T)) {
 	if c.reading && count > most {
 		c.err = ErrMalformed
 	}
+	if c.reading && c.err == nil && count > 1 { // a claimed count reserves no more than twice the bytes that are left
+		*field = slices.Grow(*field, int(min(count, 2*uint64(len(c.bytes))/uint64(reflect.TypeFor[T]().Size()))))
+	}
 	for i := 0; uint64(i) < count && c.err == nil; i++ {
 		if c.reading {
-			// Grown item by item, so that a claimed count reserves nothing.
 			*field = append(*field, *new(T))
 		}
 		item(c, &(*field)[i])

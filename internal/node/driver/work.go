@@ -75,7 +75,7 @@ func priorityOf(d duty.Duty, alone bool) priority {
 
 // write does a batch of what has piled up, as a rule with one fsync: the signatures' commit also saves the plans.
 func (d *Driver) write(writes []write) (done func()) {
-	var requests []slashing.SignRequest
+	requests := make([]slashing.SignRequest, 0, len(writes))
 	var save *engine.SavePlans
 	for _, w := range writes {
 		if requests = append(requests, w.requests...); w.save != nil {

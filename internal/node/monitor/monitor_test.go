@@ -70,7 +70,7 @@ func seated(t testing.TB, seats int) *fixed {
 		traces[i%32] = append(traces[i%32], engine.DutyTrace{Duty: duty.Duty{Kind: duty.KindAttestation, Validator: index}, Trace: trace, Done: true, Released: time.Second})
 	}
 	var err error
-	if f.Cluster, err = cluster.Sift(duty.Network{}, operators, validators); err != nil {
+	if f.Cluster, _, err = cluster.Sift(duty.Network{}, operators, validators); err != nil {
 		t.Fatal(err)
 	}
 	for s := range duty.Slot(70) {

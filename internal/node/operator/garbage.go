@@ -19,8 +19,11 @@ const (
 // logHeap is the part of the heap that pools' logs take. It gets no room to double, since duties never use it.
 var logHeap atomic.Int64
 
-// onDuty says that the engine runs, and the garbage of the start is gone.
-var onDuty atomic.Bool
+// slotsGarbage is what a usual slot allocates. It is zero until the engine has run for a slot.
+var slotsGarbage atomic.Int64
+
+// startLimit is the least memory limit until the engine runs. Its seats take as much as the vault's again.
+var startLimit atomic.Int64
 
 // overloaded gives a heap of any size more than room to double. Collections otherwise take a third of a large operator's CPU.
 var overloaded atomic.Bool
@@ -49,7 +52,11 @@ func collectorIsSetByHand() bool { return os.Getenv("GOGC") != "" || os.Getenv("
 // The only way to be rid of it is to switch the collector off and steer by the memory limit.
 var collectOnlyWhenFull = sync.OnceFunc(func() {
 	if !collectorIsSetByHand() {
-		debug.FreeOSMemory() // of the opening of the vault
+		if live, _ := heapSizes(); live > 2*ampleHeap {
+			startLimit.Store(int64(live) * 7 / 4)
+		} else {
+			debug.FreeOSMemory() // of the opening of the vault. A large operator is about to fill that again
+		}
 		moveMemoryLimit()
 		debug.SetGCPercent(-1)
 	}
@@ -68,7 +75,7 @@ func moveMemoryLimit() {
 	size := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	besidesHeap, live := size(0)-size(1)-size(2)-size(3), size(4)
 	inUse := max(0, live-logHeap.Load())
-	debug.SetMemoryLimit(besidesHeap + live + roomFor(inUse))
+	debug.SetMemoryLimit(max(startLimit.Load(), besidesHeap+live+roomFor(inUse)))
 	// A pointer, since smaller garbage may share its place with something that lives.
 	runtime.AddCleanup(new(*byte), func(struct{}) { moveMemoryLimit() }, struct{}{})
 }
@@ -78,14 +85,11 @@ func moveMemoryLimit() {
 // A large heap's room must hold a slot's garbage, which collectWhenQuiet then collects. Go begins to collect when under
 // a third of the room is left, and makes each goroutine pay for what it allocates from there on. With an eighth of
 // 1 GiB for room, that is some 75 ms for each MiB: one step of the loop then takes a second, and counts as a start.
-// Until the engine runs, nothing is in a hurry, and the start's garbage would fill any room.
+// More room than that is of no use, since each slot's garbage is collected anyway.
 func roomFor(inUse int64) int64 {
-	share := inUse / 8
-	switch {
-	case overloaded.Load():
+	share := min(max(inUse/4, slotsGarbage.Load()*3/2), inUse-inUse/8)
+	if overloaded.Load() {
 		share = inUse + inUse/2
-	case onDuty.Load():
-		share = inUse - inUse/8 // a slot's garbage is half of what the seats take
 	}
 	return max(leastRoom, min(inUse, ampleHeap), share)
 }

@@ -49,13 +49,24 @@ func TestAnOverloadedOperatorsHeapGetsRoomToDouble(t *testing.T) {
 }
 
 func TestASlotsGarbageSetsOffNoCollectionOfALargeHeap(t *testing.T) {
-	const live, slotsGarbage = 650 << 20, 380 << 20 // as measured with 500,000 seats
-	if room := roomFor(live); room > live/8 {
+	const live = 650 << 20 // as measured with 500,000 seats
+	if room := roomFor(live); room > live/4 {
 		t.Errorf("a start has room for %d MiB of garbage", room>>20)
 	}
-	onDuty.Store(true)
-	defer onDuty.Store(false)
-	if room := roomFor(live); room/10*7 < slotsGarbage {
-		t.Errorf("a slot's garbage would set off a collection, with room for %d MiB", room>>20)
+	defer slotsGarbage.Store(0)
+	for _, garbage := range []int64{10 << 20, 150 << 20, 380 << 20} {
+		var meter garbageMeter
+		total := int64(0)
+		for _, slot := range []int64{2 << 30, garbage, garbage, 1 << 30} { // a start, two slots, and one with an epoch's lists
+			total += slot
+			slotsGarbage.Store(meter.usualSlot(uint64(total), live))
+		}
+		room := roomFor(live)
+		if room/10*7 < garbage || room > max(live/4, 2*garbage) {
+			t.Errorf("a slot has %d MiB of garbage, and room for %d", garbage>>20, room>>20)
+		}
+		if due := isDue(live, uint64(live+garbage)); due != (2*garbage > room/10*7) {
+			t.Errorf("with %d MiB of garbage in each slot, a collection is due after one: %v", garbage>>20, due)
+		}
 	}
 }
