@@ -245,7 +245,7 @@ func TestFollowerHearsOfAReshuffle(t *testing.T) {
 		validators = append(validators, beacon.FollowedValidator{Index: v.Index, PublicKey: v.PublicKey})
 	}
 	node := b.node(1)
-	node.SetValidators(validators)
+	node.SetFollowed(beacon.Followed{Listed: validators})
 	want, _ := attesters(b.world.View(1, ms(1500)), firstEpoch)
 	ctx, heard := context.WithTimeout(t.Context(), 30*time.Second)
 	defer heard()

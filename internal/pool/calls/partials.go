@@ -59,5 +59,7 @@ func (s *Signing) Reconcile() (_ tbls.Signature, agree bool) {
 	if len(s.partials) < len(s.Sharing.Members) {
 		return tbls.Signature{}, false
 	}
-	return tbls.Reconcile(s.partials, s.Sharing.Members.Threshold())
+	all := []tbls.Reconciliation{{Partials: s.partials, Threshold: s.Sharing.Members.Threshold()}}
+	tbls.Reconcile(all)
+	return all[0].Signature, all[0].Fit
 }
