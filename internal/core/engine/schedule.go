@@ -41,7 +41,9 @@ func (s *slot) schedule() {
 		dealtWith[d.Kind] = d.Kind != duty.KindSyncMessage && !lending.Serves(d.Kind)
 	}
 	s.step.Busy = len(s.tasks) > mostGathered
+	s.step.Load = 0
 	for _, t := range s.tasks {
+		s.step.Load += len(t.Duties)
 		t.rules.reschedule()
 	}
 	s.subscribeLate()

@@ -66,6 +66,7 @@ type Stepper struct {
 	Actions  []Action
 	Counters Counters
 	Busy     bool // the operator has so many tasks that it does their costly steps in batches: see Instance.OnBeat
+	Load     int  // how many duties those tasks have
 
 	DoubtUntil duty.Slot                        // before this slot, a peer may not have heard of the shares that we have just taken up
 	liedIn     map[cluster.OperatorID]duty.Slot // when each peer was last caught in a lie

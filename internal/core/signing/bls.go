@@ -148,6 +148,7 @@ func (b *blsScheme) combine(set *partialSet) {
 	if until := b.OnBeat(b.Now.Wall.Add(wait)); until.After(b.Now.Wall) {
 		if set.waitUntil.IsZero() {
 			set.waitUntil = until
+			b.awaitTrial(set)
 			b.waiting = append(b.waiting, set)
 		} else if wait == 0 {
 			set.waitUntil = instance.Earlier(set.waitUntil, until)
@@ -192,6 +193,8 @@ func (b *blsScheme) worthWaiting(set *partialSet, trusted int) time.Duration {
 	case trusted < b.Committee.Threshold():
 		// A suspect's partial needs a pairing check of its own, which will most likely fail.
 		return min(b.Chain.Span(duty.SuspectWait), b.TimeLeft()/2)
+	case b.Busy && b.heedsConvicts() && b.role == collector && b.lacksOnlyTheLiving(set):
+		return b.patience()
 	case slices.ContainsFunc(b.Committee.Members, b.suspects) && !b.expectsAllOthers(set):
 		return 0
 	case b.ID.Kind.HasBody():
@@ -210,6 +213,28 @@ func (b *blsScheme) worthWaiting(set *partialSet, trusted int) time.Duration {
 		return min(wanted, b.turnsSlow(set).Sub(b.Now.Wall), b.TimeLeft()/8)
 	}
 	return 0
+}
+
+// lacksOnlyTheLiving reports whether each member whose partial a set needs has sent us something since the duty opened.
+func (b *blsScheme) lacksOnlyTheLiving(set *partialSet) bool {
+	settled := set.senders | b.convicts(set)
+	for place, id := range set.validator.Operators {
+		if meter := b.Meters[b.Committee.Position(id)]; !settled.Has(place) && meter != nil && meter.SilentSince(b.Pace.Opens) {
+			return false
+		}
+	}
+	return settled.Size() < len(b.Committee.Members)
+}
+
+// patience is how long a busy collector waits for the last partials: as long as all its pairings would take instead.
+// Its peers are busy too, and each signs its duties in another order. A collector with fewer duties gives up sooner.
+func (b *blsScheme) patience() time.Duration {
+	if b.ID.Kind.Unhurried() {
+		return b.TimeLeft() / 2
+	}
+	const pairingsPerDuty = 75 * time.Microsecond // we collect half of them
+	grace := b.Chain.Span(duty.Grace)
+	return min(max(grace, time.Duration(b.Load)*pairingsPerDuty), instance.YoungGraces*grace, b.TimeLeft()/8)
 }
 
 // expectsAll reports whether every member is likely to give a partial.

@@ -22,6 +22,7 @@ const doubtsForATrial = 4
 type standing struct {
 	doubts    int
 	convicted bool
+	awaiting  []ownedSet // its conviction
 }
 
 // heedsConvicts is true of the kinds that every seat signs in every epoch. No other is worth a signature that more than
@@ -48,8 +49,26 @@ func (b *blsScheme) doubt(set *partialSet, from cluster.OperatorID, partial tbls
 
 // convict takes a member whose partial has failed, on the signing root and the share that it claimed.
 func (b *blsScheme) convict(culprit cluster.OperatorID) {
-	if b.heedsConvicts() && culprit != b.Self && b.ID.Slot >= b.DoubtUntil {
-		b.desk.standings[culprit] = standing{convicted: true}
+	if !b.heedsConvicts() || culprit == b.Self || b.ID.Slot < b.DoubtUntil {
+		return
+	}
+	awaiting := b.desk.standings[culprit].awaiting
+	b.desk.standings[culprit] = standing{convicted: true}
+	for _, o := range awaiting {
+		if o.set.stage == collecting && o.scheme.TimeLeft() > 0 && o.scheme.sets[o.set.duty.Validator] == o.set {
+			o.scheme.reconcileSoon(o.set)
+		}
+	}
+	b.desk.reconcile()
+}
+
+// awaitTrial has a set that waits looked at again, as soon as one of its suspects is convicted.
+func (b *blsScheme) awaitTrial(set *partialSet) {
+	for _, id := range set.validator.Operators {
+		if s := b.desk.standings[id]; b.Busy && b.suspects(id) && !s.convicted {
+			s.awaiting = append(s.awaiting, ownedSet{b, set})
+			b.desk.standings[id] = s
+		}
 	}
 }
 

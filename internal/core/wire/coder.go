@@ -16,7 +16,7 @@ var ErrMalformed = errors.New("malformed frame")
 func Encode(sent time.Time, f Frame) []byte {
 	c := writers.Get().(*coder)
 	defer writers.Put(c)
-	c.bytes = append(c.bytes[:0], f.tag())
+	*c = coder{bytes: append(c.bytes[:0], f.tag())}
 	c.moment(&sent)
 	f.code(c)
 	return slices.Clone(c.bytes)

@@ -175,7 +175,7 @@ func (d *Driver) perform(action engine.Action) {
 			d.writes.pushAs(priorityOf(one[0].Duty, false), write{requests: one})
 		}
 	case signing.Combine:
-		d.combines.pushAs(priorityOf(a.Duty, a.Alone), a)
+		d.combines.pushAs(priorityOfCombine(a), a)
 	case signing.Grind:
 		d.grinds.pushAs(priorityOf(a.Duty, false), a)
 	case blockbody.ParseBody:

@@ -73,6 +73,13 @@ func priorityOf(d duty.Duty, alone bool) priority {
 	return ordinary
 }
 
+func priorityOfCombine(job signing.Combine) priority {
+	if job.Trial {
+		return forBlock // it spares the slot's other duties their pairings
+	}
+	return priorityOf(job.Duty, job.Alone)
+}
+
 // write does a batch of what has piled up, as a rule with one fsync: the signatures' commit also saves the plans.
 func (d *Driver) write(writes []write) (done func()) {
 	requests := make([]slashing.SignRequest, 0, len(writes))
