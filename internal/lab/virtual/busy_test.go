@@ -1,0 +1,24 @@
+package virtual_test
+
+import (
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+)
+
+// Operator 1 has over 64 tasks in each slot. Members that vote at once and sign later must not cost it a pairing for each duty.
+func TestABusyCollectorWaitsForSlowMembersBesideALiar(t *testing.T) {
+	t.Parallel()
+	const slots, scenario = 4, `{
+validators: 400, operators: 14, operator_skew: 1.5, committee_sizes: {7: 1}, slots: 4, slots_per_epoch: 4, proposal_share: 0,
+events: [{at: 0, who: {ids: [2]}, do: lie, how: bad_partial}, {at: 0, who: {ids: [3]}, do: slow_disk, delay_ms: 60}]}`
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		n.RunTo(0.9) // by which the liar is a suspect
+		before := n.Operator(1).Status().Counters
+		n.ExpectAllLanded(0, slots)
+		after := n.Operator(1).Status().Counters
+		if pairings, duties := after.Combines-before.Combines, after.Partials-before.Partials; pairings > duties/20 {
+			n.T.Errorf("%d duties took %d pairings", duties, pairings)
+		}
+	})
+}
