@@ -102,39 +102,51 @@ static void pick(affine *out, const affine block[ENTRIES], uint64_t bits) {
 	blst_fp2_cneg(&out->y, &out->y, top);
 }
 
+// invert_each inverts up to BATCH values that are not zero, for the price of one inversion and three products each.
+void invert_each(fp2 *values, int count) {
+	fp2 products[BATCH], inverse, value;
+	products[0] = values[0];
+	for (int i = 1; i < count; i++)
+		blst_fp2_mul(&products[i], &products[i - 1], &values[i]);
+	blst_fp2_inverse(&inverse, &products[count - 1]);
+	for (int i = count - 1; i > 0; i--) { // inverse is that of products[i]
+		value = values[i];
+		blst_fp2_mul(&values[i], &inverse, &products[i - 1]);
+		blst_fp2_mul(&inverse, &inverse, &value);
+	}
+	values[0] = inverse;
+	wipe(products, count * sizeof *products);
+	wipe(&inverse, sizeof inverse);
+	wipe(&value, sizeof value);
+}
+
+// add_along adds to p the point at other_x on the line through p with this slope. It uses the slope up.
+void add_along(affine *p, fp2 *slope, const fp2 *other_x) {
+	fp2 x;
+	blst_fp2_sqr(&x, slope);
+	blst_fp2_sub(&x, &x, &p->x);
+	blst_fp2_sub(&x, &x, other_x);
+	blst_fp2_sub(&p->x, &p->x, &x);
+	blst_fp2_mul(slope, slope, &p->x);
+	blst_fp2_sub(&p->y, slope, &p->y);
+	p->x = x;
+	wipe(&x, sizeof x);
+}
+
 // add_each adds others[i] to points[i], for each i below count, with one inversion for all the slopes.
 // That is half the work of the complete formula, but the two points of a pair must not have the same x.
 void add_each(affine *points, const affine *others, int count) {
-	fp2 runs[BATCH], products[BATCH], inverse, slope, x;
-	for (int i = 0; i < count; i++) {
+	fp2 runs[BATCH], slope;
+	for (int i = 0; i < count; i++)
 		blst_fp2_sub(&runs[i], &others[i].x, &points[i].x);
-		if (i == 0)
-			products[0] = runs[0];
-		else
-			blst_fp2_mul(&products[i], &products[i - 1], &runs[i]);
-	}
-	blst_fp2_inverse(&inverse, &products[count - 1]);
-	for (int i = count - 1; i >= 0; i--) { // inverse is that of products[i]
-		affine *p = &points[i];
-		blst_fp2_sub(&slope, &others[i].y, &p->y);
-		blst_fp2_mul(&slope, &slope, &inverse);
-		if (i > 0) {
-			blst_fp2_mul(&slope, &slope, &products[i - 1]);
-			blst_fp2_mul(&inverse, &inverse, &runs[i]);
-		}
-		blst_fp2_sqr(&x, &slope);
-		blst_fp2_sub(&x, &x, &p->x);
-		blst_fp2_sub(&x, &x, &others[i].x);
-		blst_fp2_sub(&p->x, &p->x, &x);
-		blst_fp2_mul(&slope, &slope, &p->x);
-		blst_fp2_sub(&p->y, &slope, &p->y);
-		p->x = x;
+	invert_each(runs, count);
+	for (int i = 0; i < count; i++) {
+		blst_fp2_sub(&slope, &others[i].y, &points[i].y);
+		blst_fp2_mul(&slope, &slope, &runs[i]);
+		add_along(&points[i], &slope, &others[i].x);
 	}
 	wipe(runs, count * sizeof *runs);
-	wipe(products, count * sizeof *products);
-	wipe(&inverse, sizeof inverse);
 	wipe(&slope, sizeof slope);
-	wipe(&x, sizeof x);
 }
 
 // comb_multiply adds 2^i Z^b times the base if bit i of part b of the scalar is set, and else subtracts it, for each i below DIGITS.

@@ -28,6 +28,8 @@ typedef struct { comb steps[SPACING]; } wide_comb;
 
 typedef uint8_t encoded_point[192];
 
+void invert_each(fp2 *values, int count);
+void add_along(affine *p, fp2 *slope, const fp2 *other_x);
 void add_each(affine *points, const affine *others, int count);
 void encode_each(encoded_point *out, const jacobian *points, int count);
 void comb_widen(wide_comb *w, const comb *c);

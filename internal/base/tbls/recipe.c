@@ -25,30 +25,15 @@ static bool read_partials(workbench *k, int sets, int partials) {
 
 // double_each takes finite points. The curve has an odd number of points, so no y is zero.
 static void double_each(affine *points, int count) {
-	fp2 runs[BATCH], products[BATCH], inverse, slope, x;
-	for (int i = 0; i < count; i++) {
+	fp2 runs[BATCH], slope;
+	for (int i = 0; i < count; i++)
 		blst_fp2_add(&runs[i], &points[i].y, &points[i].y);
-		products[i] = runs[i];
-		if (i > 0)
-			blst_fp2_mul(&products[i], &products[i - 1], &runs[i]);
-	}
-	blst_fp2_inverse(&inverse, &products[count - 1]);
-	for (int i = count - 1; i >= 0; i--) {
-		affine *p = &points[i];
-		blst_fp2_sqr(&slope, &p->x);
+	invert_each(runs, count);
+	for (int i = 0; i < count; i++) {
+		blst_fp2_sqr(&slope, &points[i].x);
 		blst_fp2_mul_by_3(&slope, &slope);
-		blst_fp2_mul(&slope, &slope, &inverse);
-		if (i > 0) {
-			blst_fp2_mul(&slope, &slope, &products[i - 1]);
-			blst_fp2_mul(&inverse, &inverse, &runs[i]);
-		}
-		blst_fp2_sqr(&x, &slope);
-		blst_fp2_sub(&x, &x, &p->x);
-		blst_fp2_sub(&x, &x, &p->x);
-		blst_fp2_sub(&p->x, &p->x, &x);
-		blst_fp2_mul(&slope, &slope, &p->x);
-		blst_fp2_sub(&p->y, &slope, &p->y);
-		p->x = x;
+		blst_fp2_mul(&slope, &slope, &runs[i]);
+		add_along(&points[i], &slope, &points[i].x);
 	}
 }
 

@@ -157,6 +157,10 @@ func (b *blsScheme) combine(set *partialSet) {
 			b.WakeAt(set.waitUntil)
 			return
 		}
+		if giveUp := set.waitUntil.Add(b.Chain.Span(duty.Grace)); b.awaitsVerdict(set) && !b.Reached(giveUp) {
+			b.WakeAt(giveUp)
+			return
+		}
 		halfTime := b.Began.Add(b.Pace.Due.Sub(b.Began) / 2)
 		if wait > 0 && b.lacksOnlyOurs(set) && !b.Reached(halfTime) {
 			b.WakeAt(halfTime) // a pairing would only add to our backlog
@@ -321,6 +325,7 @@ func (b *blsScheme) onCombined(set *partialSet, answer Combined) {
 		}
 	}
 	if answer.Trial {
+		b.dismissTrial(set)
 		return
 	}
 	set.tried = true

@@ -22,7 +22,8 @@ const doubtsForATrial = 4
 type standing struct {
 	doubts    int
 	convicted bool
-	awaiting  []ownedSet // its conviction
+	onTrial   *partialSet // whose partial of the suspect is being checked, or nil
+	awaiting  []ownedSet  // the verdict
 }
 
 // heedsConvicts is true of the kinds that every seat signs in every epoch. No other is worth a signature that more than
@@ -38,31 +39,47 @@ func (b *blsScheme) doubt(set *partialSet, from cluster.OperatorID, partial tbls
 	}
 	s := b.desk.standings[from]
 	s.doubts++
-	b.desk.standings[from] = s
 	if s.doubts == doubtsForATrial && !s.convicted {
+		s.onTrial = set
 		b.Do(Combine{
 			Duty: set.duty, Message: set.message, Validator: set.validator, Root: set.root,
 			Suspect: []tbls.Partial{partial}, Trial: true,
 		})
 	}
+	b.desk.standings[from] = s
 }
 
 // convict takes a member whose partial has failed, on the signing root and the share that it claimed.
 func (b *blsScheme) convict(culprit cluster.OperatorID) {
-	if !b.heedsConvicts() || culprit == b.Self || b.ID.Slot < b.DoubtUntil {
-		return
+	if b.heedsConvicts() && culprit != b.Self && b.ID.Slot >= b.DoubtUntil {
+		s := b.desk.standings[culprit]
+		s.convicted = true
+		b.desk.endTrial(culprit, s)
 	}
-	awaiting := b.desk.standings[culprit].awaiting
-	b.desk.standings[culprit] = standing{convicted: true}
-	for _, o := range awaiting {
-		if o.set.stage == collecting && o.scheme.TimeLeft() > 0 && o.scheme.sets[o.set.duty.Validator] == o.set {
-			o.scheme.reconcileSoon(o.set)
-		}
-	}
-	b.desk.reconcile()
 }
 
-// awaitTrial has a set that waits looked at again, as soon as one of its suspects is convicted.
+// dismissTrial is for a trial that has come back. If it has convicted nobody, the sets need wait for it no longer.
+func (b *blsScheme) dismissTrial(set *partialSet) {
+	for _, id := range set.validator.Operators {
+		if s := b.desk.standings[id]; s.onTrial == set {
+			b.desk.endTrial(id, s)
+		}
+	}
+}
+
+// endTrial has the sets that waited for a verdict looked at again.
+func (d *Desk) endTrial(suspect cluster.OperatorID, s standing) {
+	d.standings[suspect] = standing{doubts: s.doubts, convicted: s.convicted}
+	for _, o := range s.awaiting {
+		isLive := o.set.stage == collecting && o.scheme.TimeLeft() > 0 && o.scheme.sets[o.set.duty.Validator] == o.set
+		if isLive && !(s.convicted && o.scheme.reconcileSoon(o.set)) && d.step.Reached(o.set.waitUntil) {
+			o.scheme.Wake()
+		}
+	}
+	d.reconcile()
+}
+
+// awaitTrial has a busy collector's set looked at again, as soon as there is a verdict on one of its suspects.
 func (b *blsScheme) awaitTrial(set *partialSet) {
 	for _, id := range set.validator.Operators {
 		if s := b.desk.standings[id]; b.Busy && b.suspects(id) && !s.convicted {
@@ -70,6 +87,12 @@ func (b *blsScheme) awaitTrial(set *partialSet) {
 			b.desk.standings[id] = s
 		}
 	}
+}
+
+// awaitsVerdict reports whether a busy collector has one of a set's members on trial.
+func (b *blsScheme) awaitsVerdict(set *partialSet) bool {
+	isOnTrial := func(id cluster.OperatorID) bool { return b.desk.standings[id].onTrial != nil }
+	return b.Busy && b.heedsConvicts() && slices.ContainsFunc(set.validator.Operators, isOnTrial)
 }
 
 // convicts returns the places of a set's convicts. It is empty if there are more than f, or if any other member is a suspect.

@@ -6,12 +6,12 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
-// Operator 1 has over 64 tasks in each slot. Members that vote at once and sign later must not cost it a pairing for each duty.
-func TestABusyCollectorWaitsForSlowMembersBesideALiar(t *testing.T) {
+// Operator 1 has over 64 tasks in each slot. The liar's partials come last, just as its pairings would begin.
+func TestABusyCollectorWaitsForTheTrialOfALiar(t *testing.T) {
 	t.Parallel()
 	const slots, scenario = 4, `{
-validators: 400, operators: 14, operator_skew: 1.5, committee_sizes: {7: 1}, slots: 4, slots_per_epoch: 4, proposal_share: 0,
-events: [{at: 0, who: {ids: [2]}, do: lie, how: bad_partial}, {at: 0, who: {ids: [3]}, do: slow_disk, delay_ms: 60}]}`
+validators: 360, operators: 14, operator_skew: 0.8, committee_sizes: {7: 1}, slots: 4, slots_per_epoch: 4, proposal_share: 0,
+events: [{at: 0, who: {ids: [2]}, do: lie, how: bad_partial}, {at: 0, who: {ids: [2]}, do: slow, delay_ms: 35}]}`
 	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
 		n.RunTo(0.9) // by which the liar is a suspect
 		before := n.Operator(1).Status().Counters
