@@ -104,7 +104,7 @@ func (e *Engine) beginSlot(number duty.Slot) {
 // Not so if that block is ours, since it would wait for the disk behind them.
 func (s *slot) expectAttestations() {
 	var attesters []*cluster.Validator
-	for _, d := range s.roster.duties[s.number] {
+	for d := range s.roster.issued(s.number) {
 		if d.Kind == duty.KindProposal {
 			attesters = nil
 			break
