@@ -177,6 +177,9 @@ func (b *blsScheme) combine(set *partialSet) {
 			job.Trusted = append(job.Trusted, partial)
 		}
 	}
+	if b.Busy && trusted == len(b.Committee.Members) && set.duty.Validator%2 == 0 {
+		slices.Reverse(job.Trusted) // they do not fit, and only the first are used. A liar that is always last must be found too
+	}
 	job.Root = b.desk.signingRoot(set.message)
 	set.goBy(job.Root)
 	job.Alone = b.isAlone()

@@ -6,8 +6,8 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
-// Operator 1 has over 64 tasks in each slot. The liar's partials come last, just as its pairings would begin.
-func TestABusyCollectorWaitsForTheTrialOfALiar(t *testing.T) {
+// Operator 1 has over 64 tasks in each slot. The liar's partials always come last.
+func TestABusyCollectorFindsASlowLiarAndThenMakesOnePairingASlot(t *testing.T) {
 	t.Parallel()
 	const slots, scenario = 4, `{
 validators: 360, operators: 14, operator_skew: 0.8, committee_sizes: {7: 1}, slots: 4, slots_per_epoch: 4, proposal_share: 0,
