@@ -72,7 +72,10 @@ func (d *Desk) endTrial(suspect cluster.OperatorID, s standing) {
 	d.standings[suspect] = standing{doubts: s.doubts, convicted: s.convicted}
 	for _, o := range s.awaiting {
 		isLive := o.set.stage == collecting && o.scheme.TimeLeft() > 0 && o.scheme.sets[o.set.duty.Validator] == o.set
-		if isLive && !(s.convicted && o.scheme.reconcileSoon(o.set)) && d.step.Reached(o.set.waitUntil) {
+		if !isLive || s.convicted && o.scheme.reconcileSoon(o.set) {
+			continue
+		}
+		if d.step.Reached(o.set.waitUntil) {
 			o.scheme.Wake()
 		}
 	}
