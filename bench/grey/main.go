@@ -3,6 +3,7 @@
 //
 //	go run ./bench/grey gloas izar        # each operator in some fault for 3% of the time
 //	go run ./bench/grey one-faulty far    # blocks beside one faulty member of each kind, and far committees beside two liars
+//	go run ./bench/grey varied            # pairs of faults of several sizes, and which runs earn less than plain clients
 //
 // Each run's scenario stays in --out, so that `grey --play FILE --keep` can repeat it and keep its record and logs.
 // It exits 1 if a run breaks any rule of the audit but those on missed duties and fees.

@@ -49,6 +49,7 @@ var suites = map[string]func(shape) []trial{
 	},
 	"one-faulty": oneFaulty,
 	"far":        far,
+	"varied":     varied,
 }
 
 const (

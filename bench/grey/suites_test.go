@@ -8,7 +8,7 @@ import (
 )
 
 func TestEachSuiteGivesScenariosOfItsSize(t *testing.T) {
-	for name, leastBlocks := range map[string]int{"gloas": 2000, "izar": 2000, "one-faulty": 2000, "far": 560} {
+	for name, leastBlocks := range map[string]int{"gloas": 2000, "izar": 2000, "one-faulty": 2000, "far": 560, "varied": 2000} {
 		blocks := 0
 		for _, trial := range suites[name](shape{seed: 1, runs: 4, slots: 512, faultShare: 0.03}) {
 			text, err := trial.scenario()

@@ -17,6 +17,9 @@ import (
 // promptMS is how soon a block should land.
 const promptMS = 2000
 
+// worseMargin is how much less of its possible income than plain clients a run must earn, to be listed.
+const worseMargin = 0.005
+
 // measuredRules are broken by the losses that the benchmark is there to count.
 var measuredRules = []audit.Rule{audit.Liveness, audit.UnrevealedPayload, audit.LostFees}
 
@@ -28,6 +31,7 @@ type group struct {
 	income      record.Income
 	blocks      blockCounts
 	shortRuns   []string
+	worseRuns   []string // than plain clients
 	causes      map[string]*cause
 }
 
@@ -79,6 +83,11 @@ func (g *group) add(name string, p played) (err error) {
 	}
 	if own.prompt < own.possible {
 		g.shortRuns = append(g.shortRuns, fmt.Sprintf("%s %d+%d", name, own.possible-own.landed, own.landed-own.prompt))
+	}
+	if pool, plain := audit.IncomeShares(p.Income); pool < plain-worseMargin {
+		blocks, votes := p.Income.Blocks, p.Income.Attestations
+		g.worseRuns = append(g.worseRuns, fmt.Sprintf("%s\t%.1f\t%.1f\t%.1f\t%.1f", name,
+			blocks.Missed(blocks.Pool), blocks.Missed(blocks.Plain), votes.Missed(votes.Pool), votes.Missed(votes.Plain)))
 	}
 	broken := slices.DeleteFunc(p.Findings, func(f audit.Finding) bool { return slices.Contains(measuredRules, f.Rule) })
 	for _, sentence := range audit.Reasons(broken) {
@@ -143,6 +152,9 @@ func (g *group) table(causesShown int) string {
 		g.blocks.landed, g.blocks.possible, percent(g.blocks.landed), g.blocks.prompt, promptMS, percent(g.blocks.prompt))
 	if g.shortRuns != nil {
 		say("Missed+slower, by run: %s", strings.Join(g.shortRuns, ", "))
+	}
+	if g.worseRuns != nil {
+		say("\nWorse than plain clients\tblocks lost\tplain\tattestations lost\tplain\n%s", strings.Join(g.worseRuns, "\n"))
 	}
 
 	cost := func(c *cause, lost float64) float64 { // as a percentage of the income
