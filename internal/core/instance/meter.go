@@ -82,11 +82,19 @@ func (meters Meters) Delays() []wire.Delay {
 //
 // A member can lie about its own round trip. But f members cannot raise the result above an honest member's round trip,
 // and cannot lower it under that of the (f+1)th nearest honest member.
-func (in *Instance) QuorumTrip() time.Duration {
+func (in *Instance) QuorumTrip() time.Duration { return in.ofQuorum((*Meter).roundTrip) }
+
+// QuorumWay returns how long a quorum's frames take to come. That is over half of QuorumTrip, and up to all of it, if the
+// others' uplinks are slower than ours, or their clocks are behind.
+func (in *Instance) QuorumWay() time.Duration {
+	return min(in.ofQuorum((*Meter).NearestWay), in.QuorumTrip())
+}
+
+func (in *Instance) ofQuorum(measure func(*Meter) time.Duration) time.Duration {
 	trips := make([]time.Duration, 1, 16) // the first is our own
 	for place, m := range in.Meters {
 		if m != nil && m.measured && !in.Dead.Has(place) {
-			trips = append(trips, m.roundTrip())
+			trips = append(trips, measure(m))
 		}
 	}
 	quorum := in.Committee.Threshold()
@@ -180,6 +188,14 @@ func (in *Instance) TripTo(place int) time.Duration {
 		return in.QuorumTrip()
 	}
 	return max(in.QuorumTrip(), min(in.Meters[place].roundTrip(), in.FarTrip()))
+}
+
+// MeasuredTrip returns the round trip to another member, or zero. That member can lie about it.
+func (in *Instance) MeasuredTrip(place int) time.Duration {
+	if in.Meters[place] == nil {
+		return 0
+	}
+	return in.Meters[place].roundTrip()
 }
 
 // NearestWay returns the shortest time that a frame of the peer has lately seemed to take.

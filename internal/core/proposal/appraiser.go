@@ -195,10 +195,14 @@ func (p *appraiser) countOffers(counts func(duty.Offer) bool) (count int) {
 
 // offersDue returns by when every healthy member's offer should have come.
 // Beside f dead members no liar gains by haste, so a slow member's offer is not worth the time of the round.
+// Nor is it if the quorum is slow, which liars alone cannot bring about. The near members' offers are still awaited.
 func (m *Machine) offersDue() time.Time {
 	due := m.othersBuilt().Add(proposalAllowance(m.Pace, &m.Voters, 1, m.QuorumTrip(), 1))
-	if m.Dead.Size() >= m.Voters.F() {
-		return instance.Earlier(due, lastForOffers(m.Instance))
+	switch last := lastForOffers(m.Instance); {
+	case m.Dead.Size() >= m.Voters.F():
+		return instance.Earlier(due, last)
+	case m.QuorumTrip() >= m.slowTrip():
+		return instance.Earlier(due, instance.Later(last, m.othersBuilt().Add(proposalMargin(m.Pace))))
 	}
 	return due
 }

@@ -16,6 +16,7 @@ const (
 	votesDivided   leaveReason = "its votes were divided"
 	leaderDistrust leaveReason = "its leader had lied, or proposed a bad block"
 	leaderLagging  leaveReason = "its leader's node lagged"
+	leaderIsSlow   leaveReason = "its leader's link was slow"
 	noQuorumLeft   leaveReason = "too few members remained in it"
 	leaderHasNone  leaveReason = "its leader had no block"
 	leaderGaveWay  leaveReason = "its leader gave way to a better bid"
@@ -37,6 +38,8 @@ func (m *Machine) leaveReason() leaveReason {
 		return leaderLagging
 	case !progress.Proposed && !progress.Backed && (progress.Resigned || m.Lends && m.leads()):
 		return leaderHasNone
+	case !progress.Proposed && !progress.Backed && m.hasSlowLeader(phase.Round):
+		return leaderIsSlow
 	case m.tooFewRemain():
 		return noQuorumLeft
 	case m.leaderPassed():

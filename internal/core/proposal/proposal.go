@@ -1,6 +1,6 @@
 // Package proposal has the rules by which a committee agrees on a block. It is a pure machine.
 //
-//   - timer.go and leaving.go give up on a leader, and turns.go shares the time out among the leaders;
+//   - timer.go and leaving.go give up on a leader, slowleaders.go passes over a slow one, and turns.go shares the time out among the leaders;
 //   - bodies.go and shortfall.go say when a vote waits for a block's body, which package blockbody carries;
 //   - parents.go judges a block's parent, and appraiser.go and lonebids.go what it earns;
 //   - history.go remembers the leaders that have failed us before.

@@ -57,7 +57,7 @@ func (m *Machine) KeepTime() {
 		m.left = departure{m.Round(), cmp.Or(m.leaveReason(), timeIsUp)}
 		m.Counters.Timeouts++
 		m.noteBadBlock()
-		m.Relay(m.Consensus.Timeout())
+		m.Relay(m.Consensus.TimeoutTo(m.nextRound()))
 		m.timer.began = m.Now.Wall
 	}
 	m.followConsensus()

@@ -114,6 +114,9 @@ func (m *Machine) turnEnd() time.Time {
 	hop := proposalHop(m.Pace, m.QuorumTrip())
 	// An honest leader's round must fit as far as the Prepares, or the turns would all be spent in vain.
 	least := hop*9/4 + proposalMargin(m.Pace)
+	if !timer.voted.IsZero() {
+		least = max(least, m.QuorumWay()*9/4+proposalMargin(m.Pace)) // the offers and the votes both come our way
+	}
 
 	if m.Reached(m.lastCall()) && m.needsNoTrust() && !timer.proposed.IsZero() {
 		oursAreNoFurther := m.bodyIsComing() && m.body.Holders() < m.Voters.F() || m.allAreCopying()
