@@ -8,6 +8,9 @@
 
 **Cause.** Each has promised to sign nothing in those two slots but the duties that it knew, so that it keeps its leaves through a stall.
 
-**Why it stays.** For a lane with one unused leaf, no rule lands both this block and those after a stall beside a dead member. [The journal](../decisions/notes-for-leaves.md#the-redrawn-proposer) has the two runs, and the options. A lane with leaves to spare could keep some outside every note. That was not built.
+**Why it stays.** For a lane with one unused leaf, no rule lands both this block and those after a stall beside a dead member. [The journal](../decisions/notes-for-leaves.md#the-redrawn-proposer) has the two runs, and the options.
+
+**Mended in part.** [Reserves](../decisions/reserve-leaves.md) lie outside every note, so such a block lands if the key has one and all four members are up. What is left is a key in its first six periods, or beside an absent member.
+A program could cure those by keeping other leaves outside the notes, which a stall beside a dead member would then lose. Only a lane with one unused leaf has no cure.
 
 **Test.** `TestUnderIzarABlockLandsWhoseProposerIsDrawnInTheSlotBefore`, which is expected to fail. The simulation counts apart a block under Izar that is missed within two slots of a reshuffle.

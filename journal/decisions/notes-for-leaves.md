@@ -60,7 +60,7 @@ The audit still reports such a block as missed. It is [M2320](../bugs/M2320.md).
 
 ## Checks
 
-`model/notes` follows one leaf through snapshots, new processes, v0.3.1 and a gap in the tenure. It holds, and each of its 14 controls gives a leaf two uses.
+`model/notes` follows one leaf through snapshots, new processes, v0.3.1 and a gap in the tenure. It holds, and each of its 18 controls gives a leaf two uses. Three of those are a lender's, which signs in a slot that it never confirms. That part came after the code, and found nothing new.
 The audit's `WrongLeaf` took only a kill for a start. It now takes each pause that no note can cover too, and refuses a partial in the slot after a restart.
 
 As real processes, one run, the stall of 1.35 s beside a dead member then cost none of 39 blocks. No proposal fell into that stall.

@@ -7,6 +7,9 @@
 // A snapshot may be taken at any moment, and resumed any number of times. A stall is a snapshot that is resumed at once.
 // A resumed process may go on with all that needs no new answer from a node, but it notices before it confirms another slot.
 // One that signs before it notices is Byzantine, as it is without notes. A start slot may lie one ahead.
+//
+// A process whose nodes are silent may lend its share in a slot that it never confirms. model/lending.pml shows that its
+// guarantors answer only in that slot, and never a resumed snapshot's new question.
 package notes
 
 import (
@@ -35,6 +38,12 @@ const (
 	acrossAGap    flaw = "a note of an earlier tenure counts"
 	oldInPromise  flaw = "a note reaches the next slot although v0.3.1 can start"
 	signsUnawares flaw = "ASSUMPTION: a resumed snapshot signs before it notices"
+
+	keepsReserve flaw = "a note keeps a reserve, which signs under a promise"
+
+	lendsIfPending flaw = "a lender signs under a promise that no slot has confirmed"
+	lendsAtOnce    flaw = "a lender signs in the slot after its start slot"
+	lendsUnawares  flaw = "guarantors answer a resumed snapshot"
 )
 
 const never = int8(-9)
@@ -68,6 +77,7 @@ type memory struct {
 	start                  int8
 	opened, confirmed      int8
 	answered               bool // the nodes' answer on the opened slot is here, and has yet to be looked at
+	lends                  bool // the guarantors' is, and the nodes have not confirmed that slot
 	has, record            bool
 	returned               bool // its tenure is the one after the gap
 	slots                  [7]slotNote
@@ -86,11 +96,14 @@ type rules struct {
 	bookable int8 // the slot that any image may find a duty in, at any time, or 0
 	oldRuns  bool // v0.3.1 can read the log, and so pass its start check
 	gap      int8 // a newcomer has the seat in this slot, in a generation of its own. 0: no move
+	reserve  int8 // the slot from which the leaf is a reserve, or 0. Here that needs no other member's share
 }
 
 func (r rules) isSeated(m memory, slot int8) bool {
 	return r.gap == 0 || slot != r.gap && m.returned == (slot > r.gap)
 }
+
+func (r rules) isReserve(slot int8) bool { return r.reserve != 0 && slot >= r.reserve }
 
 // through returns the last start slot for which a memory's note counts.
 func (r rules) through(m memory) int8 {
@@ -106,6 +119,9 @@ func (r rules) through(m memory) int8 {
 			break
 		}
 		through = s
+	}
+	if r.isReserve(through) && r.flaw != keepsReserve {
+		return never
 	}
 	if r.flaw == longReach {
 		through++
@@ -131,7 +147,8 @@ func (r rules) notices(m memory, now, start int8) memory {
 	keeps := start <= r.through(m) && (returned == m.returned || r.flaw == acrossAGap)
 	m = m.thawed()
 	m.has = keeps && (m.has || r.flaw == namesLacking)
-	m.start, m.opened, m.confirmed, m.answered, m.unaware, m.returned = start, never, never, false, false, returned
+	m.start, m.opened, m.confirmed, m.returned = start, never, never, returned
+	m.answered, m.lends, m.unaware = false, false, false
 	return m
 }
 
@@ -139,7 +156,7 @@ func (r rules) opens(m memory, slot int8) memory {
 	if r.flaw == thaws {
 		m = m.thawed()
 	}
-	m.opened, m.answered = slot, false
+	m.opened, m.answered, m.lends = slot, false, false
 	for s := slot; s <= slot+2 && !m.isOld && slot > m.start; s++ {
 		n := &m.slots[s]
 		if s > slot && n.booking == booked {
@@ -153,7 +170,7 @@ func (r rules) opens(m memory, slot int8) memory {
 }
 
 func (m memory) confirms() memory {
-	m.confirmed, m.answered = m.opened, false
+	m.confirmed, m.answered, m.lends = m.opened, false, false
 	for s := range m.slots {
 		n := &m.slots[s]
 		if n.promise == frozen {
@@ -172,7 +189,12 @@ func (m memory) confirms() memory {
 func (r rules) maySign(m memory, slot int8) bool {
 	n := m.slots[slot]
 	byOwn := n.promise == free || n.booking != unbooked && (!n.spent || r.flaw == signsTwice) || r.flaw == breaksOwn
+	byOwn = byOwn || r.isReserve(slot)
 	byOthers := slot > m.start+1 || n.booking == firm || r.flaw == lateBooking && n.booking != unbooked || r.flaw == noWait
+	if m.lends {
+		byOwn = byOwn || n.promise == frozen && r.flaw == lendsIfPending
+		byOthers = byOthers || r.flaw == lendsAtOnce
+	}
 	return slot > m.start && r.isSeated(m, slot) && (m.isOld || byOwn && byOthers)
 }
 
@@ -193,15 +215,19 @@ func (r rules) acts(s state, next func(string, state)) {
 		to.slots[r.bookable].booking = booked
 		become("books", to)
 	}
-	if m.confirmed == never || m.unaware && r.flaw != signsUnawares {
+	if to := m; m.opened == s.now && m.confirmed < s.now && !m.isOld && s.now > m.start && (!m.unaware || r.flaw == lendsUnawares) {
+		to.lends, to.unaware = true, false
+		become("the guarantors answer", to)
+	}
+	if m.confirmed == never && !m.lends || m.unaware && r.flaw != signsUnawares {
 		return
 	}
-	slot := m.confirmed
+	slot := m.opened
 	if to := m; !m.has && r.isSeated(m, s.now) {
 		to.has, to.record = true, false
 		next("regains by words", state{s.now, false, to, s.saved})
 	}
-	if r.maySign(m, slot) && slot == m.opened {
+	if (slot == m.confirmed || m.lends) && r.maySign(m, slot) {
 		m.slots[slot].spent = m.slots[slot].booking != unbooked
 		become("signs at another leaf", m)
 		if m.has && !m.record && !m.unaware {
@@ -267,7 +293,7 @@ func (r rules) isBad(s state) bool {
 }
 
 func survey(f flaw) (states int, run string) {
-	for _, r := range []rules{{f, 2, 2, true, 0}, {f, 3, 2, false, 0}, {f, 3, 3, false, 0}, {f, 3, 0, false, 2}} {
+	for _, r := range []rules{{f, 2, 2, true, 0, 0}, {f, 2, 2, false, 0, 2}, {f, 3, 2, false, 0, 0}, {f, 3, 3, false, 0, 0}, {f, 3, 0, false, 2, 0}} {
 		count, found := r.search(r.isBad)
 		if states += count; found != "" {
 			return states, fmt.Sprintf("%v: %s", r, found)
@@ -288,7 +314,7 @@ func TestControls(t *testing.T) {
 	t.Parallel()
 	for _, f := range []flaw{
 		noWait, lateBooking, youngWriter, breaksOwn, booksLate, thaws, unconfirmed, longReach, takesBooked, signsTwice, namesLacking,
-		acrossAGap, oldInPromise, signsUnawares,
+		acrossAGap, oldInPromise, signsUnawares, keepsReserve, lendsIfPending, lendsAtOnce, lendsUnawares,
 	} {
 		_, run := survey(f)
 		if t.Log(run); run == "" {

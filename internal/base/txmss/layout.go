@@ -87,6 +87,18 @@ func (l Layout) LaneLeaves(lane Lane, epoch uint64, turn uint16) (leaves []BornL
 	return leaves, nil
 }
 
+// leavesAtHand is how many newer leaves a lane must have, for a leaf to become a reserve.
+const leavesAtHand = 6
+
+// IsReserve reports whether a leaf is among its lane's oldest in an epoch. Those are kept for when the others are lost.
+func (l Layout) IsReserve(leaf uint32, epoch uint64) bool {
+	born := l.Anchor + uint64((leaf-PossessionLeaf-1)/l.PeriodLeaves())*PeriodEpochs
+	return epoch >= born && (epoch-born)/PeriodEpochs*uint64(l.width()) >= leavesAtHand
+}
+
+// HasReserves reports whether a key is old enough for that.
+func (l Layout) HasReserves(epoch uint64) bool { return l.IsReserve(PossessionLeaf+1, epoch) }
+
 func (l Layout) leaf(epoch, place uint64) (uint32, error) {
 	if epoch < l.Anchor {
 		return 0, fmt.Errorf("%w: the key's leaves begin in epoch %d, after epoch %d", ErrOutsideLife, l.Anchor, epoch)

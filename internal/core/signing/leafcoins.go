@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -20,12 +21,15 @@ import (
 //
 // A member sends a share for each leaf at which it could sign, and takes the newest of those that two others share.
 // So members that differ on a lane's leaves, after a start or a failed duty, still find one in common.
+// If none of those can get a coin, it sends shares for its reserves, and takes the newest that all three others share.
 
 const (
 	// mostEarlyTosses is for how many messages we send coin shares before the decision.
 	mostEarlyTosses = 8
 	// mostTosses is for how many signing roots we keep a member's coin shares.
 	mostTosses = 2 * mostEarlyTosses
+	// mostOffered is for how many leaves a member sends shares of one message, with its reserves.
+	mostOffered = 2 * slashing.MostLeaves
 	// leafGraces is for how many graces we wait for the last member, if it could give a newer leaf its coin.
 	leafGraces = 2
 )
@@ -52,6 +56,7 @@ type toss struct {
 	senders instance.Places // the other seats whose shares have come
 
 	offered    []uint32 // the leaves of which we have sent shares, the newest first
+	reserves   []uint32 // likewise
 	err        error    // why there are none
 	chosen     *leafState
 	chooseFrom time.Time // when we wait no longer for a newer leaf
@@ -100,8 +105,7 @@ func (t *toss) leaf(number uint32) *leafState {
 func (s *leafScheme) prepare() (newMessage bool) {
 	if s.ID.Kind == duty.KindProposal && !s.greeted && s.task.MayBegin() {
 		// The proposal's timer passes over a leader that has been silent. Under BLS, the RANDAO reveal is the sign of life.
-		s.greeted = true
-		s.Broadcast(s.Committee.Members, &wire.Coins{Instance: s.ID})
+		s.greet()
 	}
 	message := s.Message
 	if message == nil && s.messages < mostEarlyTosses {
@@ -124,6 +128,13 @@ func (s *leafScheme) prepare() (newMessage bool) {
 		s.choose(d)
 	}
 	return isNew
+}
+
+func (s *leafScheme) greet() {
+	if !s.greeted {
+		s.greeted = true
+		s.Broadcast(s.Committee.Members, &wire.Coins{Instance: s.ID})
+	}
 }
 
 // prepared has the signing roots of the preparations that have got a whole signature, each with its proposal's slot.
@@ -181,16 +192,25 @@ func (s *leafScheme) offer() {
 	var shares []wire.CoinShare
 	for _, d := range s.Duties {
 		v, toss := s.desk.validatorOf(d), s.tossOf(d.Validator, s.root)
-		if toss.offered != nil {
+		if toss.offered != nil || toss.chosen != nil {
 			continue
 		}
 		toss.offered, toss.err = s.desk.guard.Leaves(v, d.Slot, d.Kind, xmss.Pad(s.root), s.desk.prepared.lacks(d, s.root))
-		for _, number := range toss.offered {
-			if share := s.ownCoinShare(v, s.root, toss.leaf(number)); share != nil {
-				shares = append(shares, wire.CoinShare{Validator: d.Validator, Leaf: number, Share: xmss.Value(share)})
-			}
+		shares = append(shares, s.sharesAt(d, toss.offered)...)
+	}
+	s.sendShares(shares)
+}
+
+func (s *leafScheme) sharesAt(d duty.Duty, leaves []uint32) (shares []wire.CoinShare) {
+	for _, number := range leaves {
+		if share := s.ownCoinShare(s.desk.validatorOf(d), s.root, s.tossOf(d.Validator, s.root).leaf(number)); share != nil {
+			shares = append(shares, wire.CoinShare{Validator: d.Validator, Leaf: number, Share: xmss.Value(share)})
 		}
 	}
+	return shares
+}
+
+func (s *leafScheme) sendShares(shares []wire.CoinShare) {
 	for chunk := range slices.Chunk(shares, wire.MaxItems) {
 		s.Broadcast(s.Committee.Members, &wire.Coins{Instance: s.ID, Root: s.root, Shares: chunk})
 	}
@@ -233,7 +253,7 @@ func (s *leafScheme) hearCoins(from cluster.OperatorID, frame *wire.Coins) {
 			continue
 		}
 		seat, toss := v.Izar.SeatOf(from), s.tossOf(d.Validator, frame.Root)
-		if toss.count(func(leaf *leafState) bool { return leaf.coins[seat] != nil }) >= slashing.MostLeaves {
+		if toss.count(func(leaf *leafState) bool { return leaf.coins[seat] != nil }) >= mostOffered {
 			continue
 		}
 		toss.senders = toss.senders.With(int(seat))
@@ -277,6 +297,31 @@ func (s *leafScheme) choose(d duty.Duty) {
 			s.grind(d, s.root, leaf)
 		}
 		return
+	}
+	if !newerMayFollow {
+		s.chooseReserve(d, toss)
+	}
+}
+
+// chooseReserve waits for a sign of each member. An offer beside an absent one would end our certificates for nothing.
+func (s *leafScheme) chooseReserve(d duty.Duty, toss *toss) {
+	if errors.Is(toss.err, slashing.ErrNoLeaf) || errors.Is(toss.err, slashing.ErrPromised) {
+		s.greet()
+	}
+	if s.Heard.With(s.OwnPlace()).Size() < txmss.Members {
+		return
+	}
+	if toss.reserves == nil {
+		toss.reserves = s.desk.guard.OfferReserves(s.desk.validatorOf(d), d.Slot, d.Kind, xmss.Pad(s.root))
+		s.sendShares(s.sharesAt(d, toss.reserves))
+	}
+	for _, number := range toss.reserves {
+		toss.err = nil
+		if leaf := toss.leaf(number); leaf.hasCoin && leaf.coins.Count() == txmss.Members {
+			toss.chosen = leaf
+			s.grind(d, s.root, leaf)
+			return
+		}
 	}
 }
 

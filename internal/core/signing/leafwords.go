@@ -18,6 +18,7 @@ import (
 // Words is an operator's exchange of words on leaves with all of its peers. It is a pure machine.
 type Words struct {
 	desk   *Desk
+	knows  func(peer cluster.OperatorID, tag byte) bool
 	talks  []*talk
 	byPeer map[cluster.OperatorID]*talk
 
@@ -37,8 +38,10 @@ type talk struct {
 	answeredBefore duty.Slot // we have given our word of the slot before this one
 }
 
-// NewWords returns an exchange that has no peers yet.
-func NewWords(desk *Desk) *Words { return &Words{desk: desk} }
+// NewWords returns an exchange that has no peers yet. knows reports whether a peer has announced a frame's tag.
+func NewWords(desk *Desk, knows func(peer cluster.OperatorID, tag byte) bool) *Words {
+	return &Words{desk: desk, knows: knows}
+}
 
 // Meet takes the peers, each with the validators that we both serve. What we know of a peer that stays is kept.
 func (w *Words) Meet(peers iter.Seq2[cluster.OperatorID, []*cluster.Validator]) {
@@ -116,7 +119,11 @@ func (w *Words) signsAtLeaves(v *cluster.Validator, s duty.Slot) bool {
 
 func (w *Words) ask(t *talk, s duty.Slot) {
 	wants := func(v *cluster.Validator) bool {
-		return w.signsAtLeaves(v, s) && w.desk.guard.WantsLeafWord(v, v.Izar.SeatOf(t.peer), s)
+		if !w.signsAtLeaves(v, s) {
+			return false
+		}
+		guard, seat := w.desk.guard, v.Izar.SeatOf(t.peer)
+		return guard.WantsLeafWord(v, seat, s) || guard.WantsReserveWord(v, seat, s) && w.knows(t.peer, wire.TagReserveWord)
 	}
 	if slices.ContainsFunc(t.shared, wants) {
 		w.desk.step.Send(t.peer, &wire.LeafRequest{Slot: s})
@@ -133,7 +140,26 @@ func (w *Words) give(t *talk, s duty.Slot) {
 		for part := range slices.Chunk(word.Unused, wire.MaxUnusedLeaves) {
 			w.desk.step.Send(t.peer, &wire.LeafWord{Subject: wire.SubjectOf(v), LeafWord: slashing.LeafWord{Slot: word.Slot, Unused: part}})
 		}
+		if w.knows(t.peer, wire.TagReserveWord) {
+			w.giveReserves(t.peer, v, s)
+		}
 	}
+}
+
+// giveReserves sends an empty word too, or the peer would ask again.
+func (w *Words) giveReserves(to cluster.OperatorID, v *cluster.Validator, s duty.Slot) {
+	rest := w.desk.guard.GiveReserveWord(v, v.Izar.SeatOf(w.desk.step.Self), s)
+	for more := rest.Slot != 0; more; more = len(rest.Unused) > 0 {
+		part := rest
+		part.Unused, rest.Unused = cutLeaves(rest.Unused)
+		part.Certified, rest.Certified = cutLeaves(rest.Certified)
+		w.desk.step.Send(to, &wire.ReserveWord{Subject: wire.SubjectOf(v), ReserveWord: part})
+	}
+}
+
+func cutLeaves(leaves []uint32) (forOneFrame, rest []uint32) {
+	at := min(len(leaves), wire.MaxUnusedLeaves)
+	return leaves[:at], leaves[at:]
 }
 
 // HearRequest takes a peer's request for our words.
@@ -143,11 +169,24 @@ func (w *Words) HearRequest(from cluster.OperatorID, request *wire.LeafRequest) 
 
 // HearWord takes a peer's word, and reports whether we have regained a leaf by it.
 func (w *Words) HearWord(from cluster.OperatorID, word *wire.LeafWord) (regained bool) {
-	for _, v := range w.desk.cluster.Generations(word.Validator) {
-		if v.Izar == nil || wire.SubjectOf(v) != word.Subject || !slices.Contains(v.Izar.Seats[:], from) {
+	return w.hear(from, word.Subject, func(v *cluster.Validator, self, speaker txmss.Seat) bool {
+		return w.desk.guard.HearLeafWord(v, self, speaker, word.LeafWord)
+	})
+}
+
+// HearReserveWord is HearWord for the reserves.
+func (w *Words) HearReserveWord(from cluster.OperatorID, word *wire.ReserveWord) (regained bool) {
+	return w.hear(from, word.Subject, func(v *cluster.Validator, self, speaker txmss.Seat) bool {
+		return w.desk.guard.HearReserveWord(v, self, speaker, word.ReserveWord)
+	})
+}
+
+func (w *Words) hear(from cluster.OperatorID, about wire.Subject, regains func(v *cluster.Validator, self, speaker txmss.Seat) bool) (regained bool) {
+	for _, v := range w.desk.cluster.Generations(about.Validator) {
+		if v.Izar == nil || wire.SubjectOf(v) != about || !slices.Contains(v.Izar.Seats[:], from) {
 			continue
 		}
-		if w.desk.guard.HearLeafWord(v, v.Izar.SeatOf(w.desk.step.Self), v.Izar.SeatOf(from), word.LeafWord) {
+		if regains(v, v.Izar.SeatOf(w.desk.step.Self), v.Izar.SeatOf(from)) {
 			w.lanesCounted, regained = false, true
 		}
 	}

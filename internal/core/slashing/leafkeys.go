@@ -45,6 +45,8 @@ type Opening struct {
 	signing *txmss.Signing
 	entry   *txmss.Entry
 	path    xmss.Path
+
+	unanimous bool // every member has sent its coin share
 }
 
 // Open grinds from a coin, and reads the table. It takes some milliseconds.
@@ -60,7 +62,7 @@ func (k LeafKeys) Open(v *cluster.Validator, leaf uint32, m xmss.Message, coinSh
 	if err != nil {
 		return nil, err
 	}
-	return &Opening{signing, entry, path}, nil
+	return &Opening{signing, entry, path, coinShares.Count() == txmss.Members}, nil
 }
 
 // Use returns what the leaf would be spent on.

@@ -19,7 +19,7 @@ import (
 //
 //   - An attestation's leaf is its epoch's. The plan binds that leaf to one slot, and no process signs in its start slot.
 //   - Each other kind of duty has a lane, with leaves of its own in each period. Such a leaf is born in the period's first slot,
-//     and signs only in a process that had started before then, or that has regained or kept it: see regain.go and notes.go.
+//     and signs only in a process that had started before then, or that has regained or kept it: see regain.go, reserve.go and notes.go.
 //
 // Within that one process, the record refuses a second use.
 
@@ -41,21 +41,20 @@ var lanes = map[duty.Kind]txmss.Lane{
 // MostLeaves is how many leaves a member offers for one message.
 const MostLeaves = 8
 
-// Leaves returns some leaves at which a validator may sign a message of some kind in slot s, the newest first.
+// Leaves returns some leaves at which a validator may sign a message of some kind in slot s, the newest first, and no unused reserve.
 // For a message that has been signed, they begin at its leaf, so that to sign it again spends no other.
 // With mayMove, newer leaves come before that one. It is for a message that has yet to get its whole signature.
 func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss.Message, mayMove bool) (free []uint32, _ error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	// Each message begins elsewhere in a wide lane, so a member that has missed many duties still offers what the others do.
-	timely, err := g.timelyLeaves(v, s, kind, order.Uint16(m[:]))
+	timely, err := g.timelyLeaves(v, s, kind, turnOf(m))
 	if err != nil {
 		return nil, err
 	}
-	barred := g.checkNotes(v, s, kind)
+	barred := g.checkNotes(v, s, kind, false)
 	mayTake := barred == nil
 	for _, leaf := range timely {
-		if use, used := g.store.leaves.find(v.Izar, leaf); !used && mayTake {
+		if use, used := g.store.leaves.find(v.Izar, leaf); !used && mayTake && !g.isReserve(v, s, leaf) {
 			free = append(free, leaf)
 		} else if used && use.Message == m && mayMove {
 			free = append(free[:min(len(free), MostLeaves-1)], leaf)
@@ -68,6 +67,9 @@ func (g *Guard) Leaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, m xmss
 	}
 	return free[:min(len(free), MostLeaves)], nil
 }
+
+// turnOf has each message begin elsewhere in a wide lane, so a member that has missed many duties still offers what the others do.
+func turnOf(m xmss.Message) uint16 { return order.Uint16(m[:]) }
 
 // timelyLeaves returns the leaves that this process may use for a kind of duty in slot s, used or not, the newest first.
 func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, turn uint16) (leaves []uint32, _ error) {
@@ -93,7 +95,8 @@ func (g *Guard) timelyLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, 
 
 // RecordUse checks a use of a leaf for a duty and, if it is allowed, rules out every other use of that leaf.
 // The message must also pass Record. The partial may be made once Commit has succeeded.
-func (g *Guard) RecordUse(v *cluster.Validator, s duty.Slot, kind duty.Kind, use xmss.Use) error {
+func (g *Guard) RecordUse(v *cluster.Validator, s duty.Slot, kind duty.Kind, opening *Opening) error {
+	use := opening.Use()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	timely, err := g.timelyLeaves(v, s, kind, 0)
@@ -108,8 +111,12 @@ func (g *Guard) RecordUse(v *cluster.Validator, s duty.Slot, kind duty.Kind, use
 		return ErrLeafUsed
 	}
 	if !used {
-		if err := g.checkNotes(v, s, kind); err != nil {
+		isReserve := g.isReserve(v, s, use.Leaf)
+		if err := g.checkNotes(v, s, kind, isReserve); err != nil {
 			return err
+		}
+		if isReserve && !opening.unanimous {
+			return ErrReserve
 		}
 		g.notes.spend(v.Izar, s, kind)
 		// An attestation needs no second fsync. Its durable record is the low watermark, which refuses the whole epoch.

@@ -124,7 +124,8 @@ func TestALeafSignsOneMessage(t *testing.T) {
 	r.sign(nil, r.at(105, 1, propose(0, 718, 1))) // in the last period that allows leaf 21
 	r.sign(slashing.ErrLeafUsed, r.at(21, 1, propose(0, 719, 1)))
 	r.sign(slashing.ErrNoLeaf, r.at(21, 1, propose(0, 720, 1)))
-	r.offers(propose(0, 721, 1), 117, 93, 81, 69, 57, 45, 33)
+	r.offers(propose(0, 721, 1), 117, 93, 81, 69, 57)
+	r.offersReserves(721, 45, 33)
 }
 
 func TestALeafSignsUnderOneRandomizer(t *testing.T) {

@@ -24,6 +24,7 @@ import (
 //  5. Another process may have such a note. So no lane signs in the slot after a start slot, unless the duty was booked
 //     before a slot opened that this memory has confirmed, and that lies at most two before the duty's.
 //  6. v0.3.1 does not wait so. A note reaches past its last confirmed slot only if that release cannot pass its start check by then.
+//  7. A promise leaves out the reserves, and keeps none. They serve a duty that is named late, and reserve.go brings them back.
 
 // noteReach is how many slots a promise covers. It can never rise, since earlier builds wait for only one slot.
 const noteReach = 2
@@ -148,19 +149,25 @@ func (n *notes) find(key *cluster.IzarKey, s duty.Slot, kind duty.Kind) (progres
 // ErrPromised says that our own note forbids a use.
 var ErrPromised = errors.New("it was named too late, as after a reorg: we had promised to use no further leaf in its slot")
 
-// checkNotes returns why a note forbids a new use in a lane.
-func (g *Guard) checkNotes(v *cluster.Validator, s duty.Slot, kind duty.Kind) error {
+// checkNotes returns why a note forbids a new use in a lane: of a reserve, or else of another leaf.
+func (g *Guard) checkNotes(v *cluster.Validator, s duty.Slot, kind duty.Kind, ofReserve bool) error {
 	if _, hasLane := lanes[kind]; !hasLane {
 		return nil
 	}
 	promise, b := g.notes.find(v.Izar, s, kind)
-	if promise != unbound && (b == nil || b.spent) {
+	if promise != unbound && (b == nil || b.spent) && !ofReserve {
 		return ErrPromised
 	}
-	if first := g.firstOpenFor(v.Operators); first == 0 || s >= first+noteReach-1 || b != nil && b.progress == firm {
+	if g.notesHaveLapsed(v, s) || b != nil && b.progress == firm {
 		return nil
 	}
 	return ErrClosed
+}
+
+// notesHaveLapsed reports whether a slot lies beyond the note of any process from before our start.
+func (g *Guard) notesHaveLapsed(v *cluster.Validator, s duty.Slot) bool {
+	first := g.firstOpenFor(v.Operators)
+	return first == 0 || s >= first+noteReach-1
 }
 
 func (n *notes) spend(key *cluster.IzarKey, s duty.Slot, kind duty.Kind) {
@@ -188,10 +195,11 @@ func (g *Guard) keepNotedLeaves() {
 			if until == n.confirmed {
 				continue
 			}
-			leaves, _ := t.key.Layout.LaneLeaves(lane, uint64(g.chain.EpochOf(until-1)), 0) // outside its life, a key has none
+			epoch := uint64(g.chain.EpochOf(until - 1))
+			leaves, _ := t.key.Layout.LaneLeaves(lane, epoch, 0) // outside its life, a key has none
 			first := g.firstOpenFor(t.members)
 			for _, leaf := range leaves {
-				if g.has(t, first, leaf) {
+				if g.has(t, first, leaf) && !t.key.Layout.IsReserve(leaf.Leaf, epoch) {
 					kept = append(kept, notedLeaf{t, leaf.Leaf, until})
 				}
 			}

@@ -44,6 +44,7 @@ type tenure struct {
 	heard    [txmss.Members][2]duty.Slot // the slot of each seat's latest word that has counted, by leadOf
 	words    map[uint32]uint8            // by leaf, a bit for each seat that has given its word
 	regained map[uint32]bool             // shared with the generations before, back to seatedFrom
+	reserves testimony
 }
 
 // NoteSeats has each generation take over the tenure of the one just before it, if we had a seat in that.
@@ -80,6 +81,7 @@ func (g *Guard) forgetWords() {
 		clear(t.heard[:])
 		clear(t.words)
 		clear(t.regained)
+		t.reserves = testimony{}
 	}
 }
 
@@ -117,39 +119,63 @@ func (g *Guard) wordsCountFrom(begins duty.Slot, kind duty.Kind) duty.Slot {
 	return begins + slices.Max(g.chain.PreparationLeads())
 }
 
-// GiveLeafWord returns our word on a key's leaves, and binds us to it. Every clock must have reached slot s.
+// GiveLeafWord returns our word on a key's leaves, but for the reserves, and binds us to it. Every clock must have reached slot s.
 // The word is empty unless we could sign in that slot.
 func (g *Guard) GiveLeafWord(v *cluster.Validator, s duty.Slot) (word LeafWord) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s < g.firstOpenFor(v.Operators) || !g.cleared(v) || !g.inGeneration(v, s, duty.Header{Slot: s}) {
+	if !g.maySpeak(v, s) {
 		return word
 	}
 	word.Slot, g.lanesFrom = s, max(g.lanesFrom, s)
-	for _, lane := range lanes {
-		leaves, _ := g.ownLeaves(v, s, lane, 0) // outside its life, a key has none
-		for _, leaf := range leaves {
-			if _, used := g.store.leaves.find(v.Izar, leaf); !used {
-				word.Unused = append(word.Unused, leaf)
-			}
-		}
+	for kind := range lanes {
+		word.Unused = append(word.Unused, g.unusedLeaves(v, s, kind, false)...)
 	}
 	slices.Sort(word.Unused)
 	return word
 }
 
+// maySpeak reports whether we could sign for a generation in a slot.
+func (g *Guard) maySpeak(v *cluster.Validator, s duty.Slot) bool {
+	return s >= g.firstOpenFor(v.Operators) && g.cleared(v) && g.inGeneration(v, s, duty.Header{Slot: s})
+}
+
+// unusedLeaves returns the leaves of a lane that we have and have not used: the reserves, or else the others.
+func (g *Guard) unusedLeaves(v *cluster.Validator, s duty.Slot, kind duty.Kind, reserves bool) []uint32 {
+	leaves, _ := g.ownLeaves(v, s, lanes[kind], 0) // outside its life, a key has none
+	return slices.DeleteFunc(leaves, func(leaf uint32) bool { return g.isReserve(v, s, leaf) != reserves || g.isUsed(v, leaf) })
+}
+
+func (g *Guard) isUsed(v *cluster.Validator, leaf uint32) bool {
+	_, used := g.store.leaves.find(v.Izar, leaf)
+	return used
+}
+
 // HearLeafWord takes the word of another member of a generation, or a part of that word. It reports whether that gave us a leaf.
 func (g *Guard) HearLeafWord(v *cluster.Validator, self, from txmss.Seat, word LeafWord) (regained bool) {
-	const allSeats = 1<<txmss.Members - 1
-	unused := slices.Sorted(slices.Values(word.Unused))
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	for kind := range lanes {
+		if heard := &g.tenureOf(v).heard[from][leadOf(kind)]; g.wordCounts(v, word, kind) {
+			*heard = max(*heard, word.Slot)
+		}
+	}
+	return g.countWord(v, self, from, word)
+}
+
+func (g *Guard) wordCounts(v *cluster.Validator, word LeafWord, kind duty.Kind) bool {
+	begins := g.tenureBegins(v)
+	return begins != closed && word.Slot >= g.wordsCountFrom(begins, kind)
+}
+
+func (g *Guard) countWord(v *cluster.Validator, self, from txmss.Seat, word LeafWord) (regained bool) {
+	const allSeats = 1<<txmss.Members - 1
+	unused := slices.Sorted(slices.Values(word.Unused))
 	t, begins := g.tenureOf(v), g.tenureBegins(v)
 	for kind, lane := range lanes {
-		if word.Slot < g.wordsCountFrom(begins, kind) || begins == closed {
+		if !g.wordCounts(v, word, kind) {
 			continue
 		}
-		t.heard[from][leadOf(kind)] = max(t.heard[from][leadOf(kind)], word.Slot)
 		older, _ := v.Izar.Layout.LaneLeaves(lane, uint64(g.chain.EpochOf(begins)), 0)
 		for _, leaf := range older {
 			if _, named := slices.BinarySearch(unused, leaf.Leaf); !named || t.regained[leaf.Leaf] {
@@ -183,11 +209,12 @@ func (g *Guard) WantsLeafWord(v *cluster.Validator, from txmss.Seat, s duty.Slot
 }
 
 // HasEachLane reports whether we have a leaf in each of a key's lanes in slot s, used or not.
+// A reserve does not count, since no member may be absent beside it.
 func (g *Guard) HasEachLane(v *cluster.Validator, s duty.Slot) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, lane := range lanes {
-		if leaves, err := g.ownLeaves(v, s, lane, 0); err == nil && len(leaves) == 0 {
+		if leaves, err := g.ownLeaves(v, s, lane, 0); err == nil && (len(leaves) == 0 || g.isReserve(v, s, leaves[0])) {
 			return false
 		}
 	}

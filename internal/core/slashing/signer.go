@@ -169,7 +169,7 @@ func (s *Signer) record(keys *keyring, r *SignRequest) error {
 		r.recorded = asked
 	}
 	if r.Opening != nil {
-		return s.guard.RecordUse(v, r.Duty.Slot, r.Duty.Kind, r.Opening.Use())
+		return s.guard.RecordUse(v, r.Duty.Slot, r.Duty.Kind, r.Opening)
 	}
 	return nil
 }

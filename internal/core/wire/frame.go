@@ -62,7 +62,8 @@ import (
 //   - 41, leanXMSS partials: instance; the message as a blob; list of a validator index, the leaf, the signing root (32),
 //     the randomizer (20) and the partial as a blob.
 //   - 42, request for words on leaves: the first slot whose word is of use. v0.3.0 drops it as malformed.
-//   - 43, word on leaves: subject; the sender's slot; list of the leaves that it has, and has not used.
+//   - 43, word on leaves: subject; the sender's slot; list of the leaves that it has, and has not used. None is a reserve.
+//   - 44, word on reserves, only to a peer that has announced it: as 43; list of those that it certifies.
 //   - 0x80, key manager: no clock, and one `key manager message` record.
 //   - 0x81, a keeper's token, from a peer of v0.3.1, and the answer to one.
 //   - 0x82, profile: no clock, and one `profile` record.
@@ -81,7 +82,7 @@ const (
 )
 
 // Frame is a *Consensus, *Votes, a *Partials, a *Piece, a *Receipt, a *GoAhead, a *Padding, a *Shortfall, an *Offer,
-// *Coins, *LeafPartials, a *LeafRequest, a *LeafWord, a LendingFrame or a PlanFrame.
+// *Coins, *LeafPartials, a *LeafRequest, a *LeafWord, a *ReserveWord, a LendingFrame or a PlanFrame.
 type Frame interface {
 	// code writes or reads the frame's fields, so that the two directions cannot disagree.
 	code(*coder)
@@ -196,6 +197,8 @@ func blank(tag byte) Frame {
 		return new(LeafRequest)
 	case tagLeafWord:
 		return new(LeafWord)
+	case TagReserveWord:
+		return new(ReserveWord)
 	case TagSlotQuestion:
 		return new(SlotQuestion)
 	case tagSlotAnswer:

@@ -17,6 +17,8 @@ const (
 	tagLeafPartials byte = 41
 	tagLeafRequest  byte = 42
 	tagLeafWord     byte = 43
+	// TagReserveWord is newer than v0.3.1.
+	TagReserveWord byte = 44
 )
 
 // Coins are the sender's coin shares for one signing root, at each leaf at which it could sign that.
@@ -85,6 +87,13 @@ type LeafWord struct {
 	slashing.LeafWord
 }
 
+// ReserveWord goes with a LeafWord, to a peer that has announced it.
+type ReserveWord struct {
+	Subject
+	slashing.ReserveWord
+}
+
+func (*ReserveWord) tag() byte { return TagReserveWord }
 func (*LeafRequest) tag() byte { return tagLeafRequest }
 func (*LeafWord) tag() byte    { return tagLeafWord }
 
@@ -94,4 +103,11 @@ func (f *LeafWord) code(c *coder) {
 	f.Subject.code(c)
 	number(c, &f.Slot)
 	list(c, &f.Unused, MaxUnusedLeaves, number)
+}
+
+func (f *ReserveWord) code(c *coder) {
+	f.Subject.code(c)
+	number(c, &f.Slot)
+	list(c, &f.Unused, MaxUnusedLeaves, number)
+	list(c, &f.Certified, MaxUnusedLeaves, number)
 }

@@ -38,6 +38,7 @@ var pins = map[byte]string{
 	41: "ca0affb3b68deb7f",
 	42: "9692b81213c6c779",
 	43: "7f7043e5d3bc4d27",
+	44: "c27293142445564b",
 }
 
 // pinned returns a frame of each tag, with every field set.
@@ -76,6 +77,9 @@ func pinned() []wire.Frame {
 		&wire.Proposals{Duties: []duty.Duty{{Kind: duty.KindProposal, Slot: 70, Validator: 5, DependentRoot: duty.Root{6}}}},
 		&wire.LeafRequest{Slot: 70},
 		&wire.LeafWord{Subject: subject, LeafWord: slashing.LeafWord{Slot: 70, Unused: []uint32{9, 300}}},
+		&wire.ReserveWord{Subject: subject, ReserveWord: slashing.ReserveWord{
+			LeafWord: slashing.LeafWord{Slot: 70, Unused: []uint32{9, 300}}, Certified: []uint32{300},
+		}},
 	}
 }
 

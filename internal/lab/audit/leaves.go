@@ -20,6 +20,9 @@ var laneKinds = []string{
 	duty.KindProposal.String(), duty.KindEnvelope.String(), duty.KindProposerPreferences.String(), duty.KindBuilderAuth.String(),
 }
 
+// leavesAtHand is how many newer leaves of its lane make a leaf a reserve.
+const leavesAtHand = 6
+
 // use is what a leaf is spent on.
 type use struct {
 	root       duty.Root
@@ -125,6 +128,7 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 	justBefore := func(f scenario.Fault) bool {
 		return f.Do == scenario.Kill && f.ToMS <= u.AtMS && u.Slot <= r.slotAt(f.ToMS)+1
 	}
+	isReserve := (r.chain.EpochOf(u.Slot)-born)/periodEpochs*width >= leavesAtHand && !r.launcher.OtherPrograms // v0.3.1 has none
 	switch {
 	case u.Kind != laneKinds[(place-periodEpochs)/width]:
 		return "which is for another kind of duty"
@@ -132,13 +136,30 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 		return "before that leaf's period began"
 	case slices.ContainsFunc(r.faults[u.From], justBefore) && !r.launcher.OtherPrograms: // v0.3.1 has no such rule
 		return "in the slot after its start, which an earlier process's note may cover"
+	case isReserve && r.lacksAShare(v, u):
+		return "a reserve, for which a member that was silent in that slot cannot have sent its share"
 	}
 	for _, start := range r.faults[u.From].Where(startedSince) {
-		if bar := r.barToRegaining(v, u, start, bornMS); bar != "" {
+		if bar := r.barToRegaining(v, u, start, bornMS, isReserve); bar != "" {
 			return "though it had started since that leaf's period began, and " + bar
 		}
 	}
 	return ""
+}
+
+// lacksAShare reports whether another honest member has been silent from before a partial's slot.
+func (r *run) lacksAShare(v *validator, u record.Use) bool {
+	return slices.ContainsFunc(v.generationAt(r.chain.EpochOf(u.Slot)).Operators, func(id uint32) bool {
+		return id != u.From && !r.byzantine[id] && r.wasSilent(id, r.cluster.StartMS(u.Slot), u)
+	})
+}
+
+// wasSilent reports whether a partial's sender can have heard nothing of a member, from a moment until that partial.
+func (r *run) wasSilent(id uint32, fromMS int64, u record.Use) bool {
+	return slices.ContainsFunc(r.faults[id], func(f scenario.Fault) bool {
+		isMute := f.Do == scenario.Kill || f.Do == scenario.Pause || f.CutsOff(u.From, scenario.DirectionOut)
+		return isMute && f.FromMS+graceMS < fromMS && u.AtMS < f.ToMS
+	})
 }
 
 // outlastsNote reports whether a fault is a pause that its member must take for a start, and that no note can cover for a lane.
@@ -156,10 +177,11 @@ func (r *run) outlastsNote(v *validator, f scenario.Fault, kind string) bool {
 }
 
 // barToRegaining returns why a partial's sender cannot have had each other member's word on its leaf since a start, or "".
-func (r *run) barToRegaining(v *validator, u record.Use, kill scenario.Fault, bornMS int64) string {
+// For a reserve, the certificates of two are enough, and they need no wait.
+func (r *run) barToRegaining(v *validator, u record.Use, kill scenario.Fault, bornMS int64, isReserve bool) string {
 	startMS, start := kill.ToMS, r.slotAt(kill.ToMS)
-	wordsFrom := start + 1
-	if u.Kind != duty.KindProposal.String() && u.Kind != duty.KindEnvelope.String() {
+	wordsFrom, oneMayLack := start+1, isReserve
+	if u.Kind != duty.KindProposal.String() && u.Kind != duty.KindEnvelope.String() && !isReserve {
 		wordsFrom += duty.Slot(r.cluster.SlotsPerEpoch)
 	}
 	if u.Slot < wordsFrom {
@@ -169,11 +191,7 @@ func (r *run) barToRegaining(v *validator, u record.Use, kill scenario.Fault, bo
 		if id == u.From || r.byzantine[id] || !slices.Contains(v.generationAt(r.chain.EpochOf(start)).Operators, id) {
 			continue
 		}
-		wasSilent := func(f scenario.Fault) bool {
-			isMute := f.Do == scenario.Kill || f.Do == scenario.Pause || f.CutsOff(u.From, scenario.DirectionOut)
-			return isMute && f.FromMS+graceMS < startMS && u.AtMS < f.ToMS
-		}
-		if slices.ContainsFunc(r.faults[id], wasSilent) {
+		if r.wasSilent(id, startMS, u) {
 			return fmt.Sprintf("operator %d has been silent ever since", id)
 		}
 		// Two members that were down together each need the other's word first.
@@ -181,7 +199,10 @@ func (r *run) barToRegaining(v *validator, u record.Use, kill scenario.Fault, bo
 			return f.Do == scenario.Kill && f.FromMS+graceMS < startMS && max(kill.FromMS, bornMS)+graceMS < f.ToMS
 		}
 		if slices.ContainsFunc(r.faults[id], wasDownToo) {
-			return fmt.Sprintf("operator %d has lost it too", id)
+			if !oneMayLack {
+				return fmt.Sprintf("operator %d has lost it too", id)
+			}
+			oneMayLack = false
 		}
 		knowsOfUse := func(earlier record.Use) bool {
 			forgot := func(f scenario.Fault) bool { return f.LosesDisk() && earlier.AtMS <= f.ToMS && f.ToMS <= u.AtMS }

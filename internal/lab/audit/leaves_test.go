@@ -118,6 +118,28 @@ func TestEachMisuseOfALeafIsFound(t *testing.T) {
 	}
 }
 
+// In lanes of six, the first period's leaves are reserves from slot 16 on.
+func TestEachMisuseOfAReserveIsFound(t *testing.T) {
+	down := func(operator uint32, toMS int64) scenario.Fault {
+		return scenario.Fault{Operator: operator, Do: scenario.Kill, FromMS: 170_000, ToMS: toMS}
+	}
+	for name, test := range map[string]struct {
+		faults   scenario.Faults
+		findings int
+	}{
+		"regained after two absences at once": {scenario.Faults{down(1, 185_000), down(2, 185_000)}, 0},
+		"regained after three":                {scenario.Faults{down(1, 185_000), down(2, 185_000), down(3, 185_000)}, 1},
+		"signed beside a dead member":         {scenario.Faults{down(4, 300_000)}, 1},
+	} {
+		r, v := izarRun(t, test.faults...)
+		v.xmss.Width, v.xmss.Leaves = 6, 128
+		v.uses = []record.Use{{AtMS: 210_000, From: 1, Kind: duty.KindProposal.String(), Slot: 21, Leaf: 9}}
+		if r.checkLeaves(); len(r.result.Findings) != test.findings {
+			t.Errorf("%s: found %v", name, r.result.Findings)
+		}
+	}
+}
+
 func TestUnderIzarOnlyLeavesThatCannotBeRegainedExcuseBlocks(t *testing.T) {
 	r, v := izarRun(t, killed(1, 2, scenario.DiskIntact), killed(2, 8, scenario.DiskIntact),
 		killed(1, 24, scenario.DiskIntact), killed(2, 24, scenario.DiskIntact))
