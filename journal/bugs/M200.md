@@ -21,4 +21,6 @@ A receipt that proved the piece was read would close that, and cost a hash of ev
 
 **Tried.** Beside f + 1 full streams, up to f streams with room count for nothing in a shortfall. The marked test then passes, but 4 members at 20 Mbit/s lose 3 of 16 draws, where they lose none today. So it was left out.
 
+**Can a program cure it?** Yes. A receipt that proves the piece was read would, once a pool has shut out the releases whose receipts do not. It was not built: it saves 1 large block of 32, beside a liar, on thin uplinks, and only until Gloas.
+
 The tests are in `internal/core/engine/blindreceipts_test.go`.

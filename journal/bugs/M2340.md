@@ -10,6 +10,9 @@
 
 **Why it stays.** A laggard could refuse its own node's block on one member's word that a newer head exists. But one liar can say that too, and no laggard can check it. To be believed, the word must come with the block, which the laggard's node must then import.
 
+**Can a program cure it?** Not without losing a block that is promised. Let the word come with its proof: the newer block, signed by its slot's proposer. In run 1 three nodes lag, and are slow to import it. In run 2 the three are healthy, the fourth member lies, and that proposer has signed a block whose data it keeps back, which no node will ever import. Up to the deadline the three see the same in both. If they build on that block, they land it in run 1, and lose it in run 2 beside only one liar. They could not check its bid either.
+Run 2 needs the help of the slot before's proposer, and may well be the rarer. We keep the promise. Where only a node's gossip is late, [a handed block](../decisions/late-nodes.md) cures the lag.
+
 **Cost.** Those blocks. Plain clients on the same four machines lose three quarters of them, or half.
 
 **Test.** Expected to fail: `TestNoBlockIsOrphanedWhileOneNodeOfFourHasTheHead`. The simulation excused the orphan already. `liarsCanLockOldParent` now excuses the unsigned block, only where liars and laggards make a quorum. Remove it with the fix.

@@ -14,7 +14,7 @@ By calculation, with round trips of 200 ms the block must be built by:
 
 No timer gains more than 0.1 s for each leader, since proposal, Prepares and round change take three hops. A shorter turn would depose honest leaders too.
 
-**Why no fix is possible.** Each member builds another block, so the members can only agree through a leader, and any f leaders in a row may be faulty. With no margin at all, that takes 3f + 4 hops after the build.
+**Why no timer cures it.** Each member builds another block, so the members can only agree through a leader, and any f leaders in a row may be faulty. With no margin at all, that takes 3f + 4 hops after the build.
 For 13 members and round trips of 200 ms that is 1.6 s, so a block that is built after 2.4 s of 4 can be lost whatever the timers are. Ours lose it from 2.0 s.
 The 0.4 s between, in which the marked test lies, are the margins for a member's work and a link's jitter. Without them, an honest leader that is a millisecond late would be deposed in every proposal.
 
@@ -35,5 +35,7 @@ Each figure is of 6 runs, with 13 members, round trips of 200 ms and a build of 
 So it saves blocks on perfect links, and loses others beside as many liars on links with a little jitter. It was left out.
 
 **Not built:** remember a leader whose turn ran out, and pass it over next time, as one that was caught lying is. An honest leader on a cold link must not get that mark for long. It would not save the first block, which is the marked test's.
+
+**Can a program cure it?** Not wholly: no agreement beside f faulty members ends in fewer than f + 1 steps, so some build is too late for any program. But that bound is far under our 3f + 4 hops, and the marked test lies between the two. Another protocol *could* land it, such as one in which all candidates travel at once. [We weighed that](../decisions/grey-blocks.md#weighed-by-the-study-and-left), and left it for its cost.
 
 **Tests.** Marked as expected to fail: `TestFourStallingLeadersLeaveTheFifthItsTimeAfterALongBuild` (`internal/core/engine`).

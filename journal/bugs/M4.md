@@ -52,6 +52,9 @@ One run each, with real processes and seed 7701, on a machine that was busy with
 
 Twelve operators on those home links, of which three ran `c99aaf23` and three `f14934ad`, landed all 32 proposals and all 48 attestations. That too was before the rule on members that have left.
 
+**Can a program cure it?** Not where one copy and one round do not fit between the build and the deadline: somebody must then be trusted with the only copy, and may die. Erasure codes could at best cut the f copies to 3f / (2f + 1), which is still one for four members, and 1.2 for seven.
+The marked test lies inside that bound, so a program *could* land it, by such codes or with one round and no round change. That is a high cost, and no proof. It was left, since Gloas ends the bug on Ethereum on 26 January.
+
 **Tests.** In `internal/core/engine`: `TestNoCrashOfTheLeaderLosesALargeBlock` and `...OnFarLinks`, `TestALyingLeaderCannotHaveABlockSignedThatNobodyElseHolds`, `TestOnlyTheLeadersGoAheadCounts`, and those of `turns_test.go`.
 `TestTheBriefsShareOfDutiesLands/go-ahead` and `TestFoundScenariosPassTheAudit/leader-dies-after-go-ahead` (`internal/lab/virtual`). `TestALargeBlockOutlivesItsLeaderInTheSimulation` (`internal/lab/sim`), whose judge now excuses no large block.
 Three tests expected the early go-ahead, and now hold the new rule. Marked as expected to fail: `TestOnThinUplinksTheLastLeadersCrashLosesNoBlock`.

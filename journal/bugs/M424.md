@@ -8,4 +8,6 @@
 
 **Tried.** The members signed preferences for that epoch all the same, for their own nodes. The simulated nodes apply the draft's rules, and refused them with status 400. Still 4 of 8 blocks landed.
 
+**Can a program cure it?** Not while it keeps the promise that a block pays the pool's recipient. Only a node can build a payload, and the recipient is part of what that executes, so no member can change it afterwards. These nodes take a recipient only from preferences, which they refuse for that epoch. So each block that exists pays somebody else. The choice is between the block's consensus reward with its fees gone to an operator, and neither.
+
 **Test.** `TestBlocksOfIzarsFirstEpochLandOnNodesThatIgnorePreparations`.

@@ -28,4 +28,6 @@ The one loss at 140 ms has a further cause. Two liars' false bids and one true o
 Weighed: to drop the offer of a leader that proposes nothing. That would pass the marked test, but liars that lead later would do the same harm. To waive the offers in the last round that fits would let a liar that stalls until then take the fees.
 The cure is an offer that carries its signed bid, so that no bid can be false. It needs a new frame, and helps only once v0.3.1's offers stop counting. Not built.
 
+**Can a program cure it?** Yes, by offers that carry their signed bids, in a pool that has shut v0.3.1 out. It stays because it takes two liars of seven, far links and nodes with different builders at once, and for no better reason.
+
 **Tests.** `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`). `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` passes since far links are warmed sooner. `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms` passes too. Marked as expected to fail: `TestMixedBlocksBesideTwoLiarsLandOnFarLinks`.

@@ -33,7 +33,7 @@ These are whole operators in virtual time on three continents, with builders and
 With real processes, one run each and before the last four changes: the slow uplink landed 20 of 20, both lagging cases 20 of 20, and slow nodes 19 of 20. That one loss was the run's first slot, which had no early reveal.
 A second run with all changes landed 20 of 20 over the slow uplink, and through slow nodes.
 
-The study let a slot's first word serve the signature. We keep asking, so a node that answers at all still stops its member within an eighth of a slot and a request's time.
+The study let a slot's first word serve the signature. We keep asking, so a node that answers at all still stops its member within a sixteenth of a slot and two requests' time. `model/partials` found the second: an old answer can overtake a newer one.
 
 `model/blocks` searches the votes with every mix of fresh, lagging and silent nodes. The study searched three rounds, in 47,963,926 states. The tests search two, and `make deep-blocks` three. Each of twelve controls breaks a property.
 
@@ -46,7 +46,8 @@ Two laggards and a liar of four now sign no block, where they signed one that wa
 | Event | Blocks | Why |
 |---|---|---|
 | three laggards of four | 8 of 24 | They are a quorum, and see what they would if the fourth were on a fork |
-| 850 ms beside a dead member, with a build of 1 s | 6 of 12 | A slow leader's proposal and its Commit take two slow hops in a row. No member can see that its own uplink is the slow one |
+| three of four uplinks slow by 650 ms or more, with a build of 1 s | none | The Prepares, the Commits and the partials each need a slow hop. Only a partial before the decision would fit. [Fewer slow links](slow-leaders.md) cost nothing |
+| three of four nodes frozen past the deadline | none | One member's word on the time may be a liar's. Plain clients land a quarter |
 | 650 ms that begins with the slot, beside a dead member | 11 of 12 | No earlier round trip shows it |
 
 ## The timer that was not taken

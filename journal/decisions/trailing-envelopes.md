@@ -21,6 +21,8 @@ But the block itself is small, and is due 3 s before its envelope.
 The block is the first part of the body, so no frame changes. A member signs once it holds the envelope, or f + 1 others have signed. With no last call that would put the envelope with f + 1 members, as the votes did.
 The last call leaves two hops and the node's own time before 2 s. Nodes of 0.8 s therefore wait for no envelope, and land 48 of 48 blocks.
 
+`model/partials` came after the code. Before the last call, no block is signed unless an honest member with a node holds its envelope, among lenders and members of earlier releases too. Each of its seven controls fails.
+
 Only the leader sends its envelope, where every member sent its own large body.
 
 ## Measured
