@@ -106,19 +106,6 @@ func surveyEnvelopes(f flaw) (states int, run string) {
 	return states, ""
 }
 
-func check(t *testing.T, survey func(flaw) (int, string), controls ...flaw) {
-	states, run := survey(none)
-	if t.Logf("%d states", states); run != "" {
-		t.Error(run)
-	}
-	for _, f := range controls {
-		_, run := survey(f)
-		if t.Log(run); run == "" {
-			t.Errorf("%s: it breaks nothing", f)
-		}
-	}
-}
-
 func TestAnEnvelopeOutlivesItsBuilderAndNeverCostsTheBlock(t *testing.T) {
-	check(t, surveyEnvelopes, noWait, fewSigners, oldSigners, lenderHolds, fewTrailers, noLastCall, onlyByCopies)
+	search.Check(t, surveyEnvelopes, none, noWait, fewSigners, oldSigners, lenderHolds, fewTrailers, noLastCall, onlyByCopies)
 }

@@ -90,5 +90,5 @@ func surveySync(f flaw) (states int, run string) {
 }
 
 func TestAMemberSignsNoBlockLongAfterItsNodeFellOutOfSync(t *testing.T) {
-	check(t, surveySync, noRenewal, noFirstWord, ignoresNo, oneAnswer)
+	search.Check(t, surveySync, none, noRenewal, noFirstWord, ignoresNo, oneAnswer)
 }

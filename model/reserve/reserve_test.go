@@ -256,10 +256,8 @@ func survey(f flaw) (states int, run string) {
 
 func TestNoProcessRegainsALeafThatItsMemberHasUsed(t *testing.T) {
 	t.Parallel()
-	states, run := survey(none)
-	if t.Logf("%d states", states); run != "" {
-		t.Error(run)
-	}
+	search.Check(t, survey, none, oneCertificate, fewShares, noPledge, pledgeOfUsed, pledgeOfLacking, youngPledge, signsAfterPledge,
+		keepsOnSharing, pledgeOfThatSlot, earlyShare, pledgeOfBefore, earlyCertificate, plainWord, anyGeneration)
 }
 
 func TestAWitnessCanCertifyAfterItsOwnShareAndAMembersStart(t *testing.T) {
@@ -269,18 +267,5 @@ func TestAWitnessCanCertifyAfterItsOwnShareAndAMembersStart(t *testing.T) {
 		return s.witness.quiet > 0 && s.member.first > s.witness.quiet && s.certified >= s.member.first && !s.member.has
 	}); run == "" {
 		t.Error("it never does")
-	}
-}
-
-func TestControls(t *testing.T) {
-	t.Parallel()
-	for _, f := range []flaw{
-		oneCertificate, fewShares, noPledge, pledgeOfUsed, pledgeOfLacking, youngPledge, signsAfterPledge, keepsOnSharing,
-		pledgeOfThatSlot, earlyShare, pledgeOfBefore, earlyCertificate, plainWord, anyGeneration,
-	} {
-		_, run := survey(f)
-		if t.Log(run); run == "" {
-			t.Errorf("%s: it breaks nothing", f)
-		}
 	}
 }

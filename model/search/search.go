@@ -4,6 +4,7 @@ package search
 import (
 	"slices"
 	"strings"
+	"testing"
 )
 
 // Steps calls next with the name and the result of each step that can be taken from a state.
@@ -39,4 +40,19 @@ func tell[S comparable](last S, steps Steps[S], parentOf func(S) (S, bool)) stri
 	names = append(names, "begin")
 	slices.Reverse(names)
 	return strings.Join(names, "; ")
+}
+
+// Check fails a test unless a survey finds no bad run under the rules, and one under each control.
+func Check[Flaw ~string](t *testing.T, survey func(Flaw) (states int, run string), rules Flaw, controls ...Flaw) {
+	t.Helper()
+	states, run := survey(rules)
+	if t.Logf("%d states", states); run != "" {
+		t.Error(run)
+	}
+	for _, control := range controls {
+		_, run := survey(control)
+		if t.Log(run); run == "" {
+			t.Errorf("%s: it breaks nothing", control)
+		}
+	}
 }

@@ -142,5 +142,5 @@ func (g *Guard) WantsReserveWord(v *cluster.Validator, from txmss.Seat, s duty.S
 		first = max(first, g.pledgesCountFrom(v, kind))
 	}
 	return g.tenureOf(v).reserves.heard[from] < first && first <= s && g.maySpeak(v, s) &&
-		(uint64(s-first) <= uint64(g.chain.SlotsPerEpoch) || s == g.chain.FirstSlot(epoch))
+		(uint64(s-first) <= g.chain.SlotsPerEpoch || s == g.chain.FirstSlot(epoch))
 }
