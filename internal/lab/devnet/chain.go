@@ -104,6 +104,9 @@ func runSlots(ctx context.Context, s *setup, client *chain.Client, out io.Writer
 		forLogs += time.Duration(s.Plan.Operators*s.Plan.Validators) * leadPerLoggedKey
 	}
 	lead += min(forLogs, mostLeadForLogs)
+	if izar := s.Plan.IzarEpoch; izar != nil && *izar == 0 {
+		lead += millis(s.Plan.SlotMS) // no lane signs in the slot after a start slot
+	}
 	zero, err := client.Start(ctx, ready.Add(lead))
 	if err != nil {
 		return result, err
