@@ -28,9 +28,10 @@ These are about blocks. The verdicts are those of their files, and had no second
 | Bug | Verdict | Why |
 |---|---|---|
 | [M4](../bugs/M4.md) | incurable where no copy fits; the rest left | before Gloas only |
-| [M27](../bugs/M27.md) | incurable past 3f + 4 hops; the marked case left | shorter turns lose other blocks |
+| [M27](../bugs/M27.md) | incurable past f + 1 steps; the marked case left | shorter turns lose other blocks, and another protocol was not built |
 | [M424](../bugs/M424.md) | incurable by us | the node builds for another address |
-| [M1160](../bugs/M1160.md), [M2320](../bugs/M2320.md) | incurable in part | their files say what is narrowed, and what is left |
-| [M200](../bugs/M200.md), [M95](../bugs/M95.md), [M2340](../bugs/M2340.md) | curable, left | receipts with a hash; offers with their signed bid; the newer head's block |
+| [M1160](../bugs/M1160.md), [M2320](../bugs/M2320.md) | **cured** by reserves where all four are up; the rest incurable in part | their files say what is left |
+| [M2340](../bugs/M2340.md) | incurable | a newer block that laggards lack looks like one whose data its proposer keeps back |
+| [M200](../bugs/M200.md), [M95](../bugs/M95.md) | curable, left | receipts with a hash; offers with their signed bid |
 
 **No one design cures the five bugs of fallback nodes.** M1852 was a wrong order. M1161 fell once we asked whether a choice could land anything, and not which node is right. In M10, M68 and M943 both choices can land something, and the wrong one costs stake.
