@@ -11,12 +11,16 @@ type agenda []*Flow
 
 // move sets when a flow is due.
 func (a *agenda) move(f *Flow, due time.Time) {
-	if !f.due.IsZero() {
+	switch {
+	case due.Equal(f.due):
+	case due.IsZero():
 		heap.Remove(a, f.position)
-	}
-	f.due = due
-	if !due.IsZero() {
+	case f.due.IsZero():
+		f.due = due
 		heap.Push(a, f)
+	default:
+		f.due = due
+		heap.Fix(a, f.position)
 	}
 }
 

@@ -11,14 +11,15 @@ import (
 // The engine released them in time, but a frame can wait: for the end of its step, for a link, or behind other frames.
 func (d *Driver) Overdue(frame []byte) bool { return d.Running() && d.overdue(frame) }
 
-// ampleTime leaves room for a late repair, and a whole round after it.
-const ampleTime = 3 * time.Second
+// ampleTime leaves room for a late repair across the world, and for a duty's three hops after it.
+// Plans get a second more, since their duty follows them.
+const ampleTime = 2 * time.Second
 
 // HasTime reports whether a frame's duty would lose nothing by half a second. A block always would.
 // It may be called anywhere.
 func (d *Driver) HasTime(frame []byte) bool {
 	if d.Running() && wire.IsAboutPlans(frame) {
-		return d.chain.Deadline > ampleTime
+		return d.chain.Deadline > ampleTime+time.Second
 	}
 	id, found := wire.InstanceOfVote(frame)
 	work := duty.Duty{Kind: id.Kind, Slot: id.Slot}
