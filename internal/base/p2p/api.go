@@ -65,6 +65,9 @@ type Config struct {
 	// CanWait reports whether a frame for a peer with no link can wait until the peer is needed, or has its turn.
 	// Any other frame makes the dial due. It must not block. With nil, no frame can.
 	CanWait func(frame []byte) bool
+	// Rush returns for how much longer duties need the processor and the path, or zero. Among many peers, no dial begins
+	// meanwhile unless it is due. It must not block, or call the links. With nil, there is no rush.
+	Rush func() time.Duration
 	// Fellows returns up to so many peers that share a committee with a peer, and so have links to it. Where a route is
 	// broken, a link goes through those. It must not block, or call the links. With nil, no link goes through a peer,
 	// and none through us.

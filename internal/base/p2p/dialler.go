@@ -16,6 +16,8 @@ import (
 const (
 	// An operator with so few peers dials each as soon as it lacks a link.
 	fewPeers = 16
+	// The handshakes with up to so many take too little to hold a duty up.
+	manyPeers = 64
 
 	// A dial is due between so many times Config.Timeout before its peer is needed: over a slot, so that the two can
 	// catch up first. The draw spreads a slot's dials, and keeps the two ends from dialling at once.
@@ -37,7 +39,8 @@ const (
 // dialler decides when each dial of an operator begins. A peer says only that it lacks a link, and from when.
 //
 // Dials wait in the order of need. One is due shortly before a duty needs its peer, or once a frame waits.
-// A due dial begins as soon as our processor has time. The others begin on credit, which pace gives out.
+// A due dial begins as soon as our processor has time. The others begin on credit, which pace gives out,
+// and only between the rushes of duties.
 // Handshakes that all begin together also end together, late or never, whether they share a processor or a pipe.
 // journal/decisions/one-dialler.md has the reasons and the numbers.
 type dialler struct {
@@ -45,6 +48,7 @@ type dialler struct {
 	timeout time.Duration
 	opened  time.Time
 	changed chan struct{}
+	rush    func() time.Duration // as in Config
 
 	mu      sync.Mutex
 	waiting []*ticket // in the order of compareTickets
@@ -240,7 +244,9 @@ func (d *dialler) take(size int) (batch []*ticket, pause time.Duration) {
 		return nil, never
 	}
 	now := d.now()
-	d.pace.accrue(now)
+	if d.pace.accrue(now); d.rush != nil && d.pace.peers > manyPeers {
+		d.pace.noteRush(now, d.rush())
+	}
 	due := d.countDue(now)
 	// Long-dead peers must hold up no other.
 	candidates := slices.SortedStableFunc(slices.Values(d.waiting[:due]), func(a, b *ticket) int { return a.failures - b.failures })

@@ -187,3 +187,32 @@ func BenchmarkTenThousandPeers(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds(), unit)
 	}
 }
+
+func TestOnlyDueDialsBeginInARush(t *testing.T) {
+	t.Parallel()
+	const slot, rush = 12 * time.Second, 4 * time.Second
+	rushing := func(d *dialler) { d.rush = func() time.Duration { return max(0, rush-d.now()%slot) } }
+	for name, c := range map[string]struct {
+		each        ticket
+		took        time.Duration
+		how         outcome
+		least, most time.Duration // for the last dial
+	}{
+		"quick links": {ticket{}, realTimeout, cameQuickly, slot, 2 * slot},
+		"slow links":  {ticket{}, realTimeout, answered, longestSpread / 2, longestSpread + slot},
+		"redials":     {ticket{failures: 1, isRedial: true}, realTimeout / 2, unanswered, slot, 5 * slot},
+		"due dials":   {ticket{hurried: true}, realTimeout, crawled, 0, realTimeout / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				began := dialAll(t, c.each, c.took, c.how, rushing)
+				if last := slices.Max(began); last < c.least || last > c.most {
+					t.Errorf("the last dial began after %v, want %v to %v", last, c.least, c.most)
+				}
+				if i := slices.IndexFunc(began, func(at time.Duration) bool { return at%slot < rush }); i >= 0 && !c.each.hurried {
+					t.Errorf("a dial began after %v", began[i])
+				}
+			})
+		})
+	}
+}

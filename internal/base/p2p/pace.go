@@ -41,7 +41,7 @@ type pace struct {
 	creditAt moment
 	redials  []*ticket // those under way, oldest first
 
-	spareFrom               moment // before that, only due dials begin
+	spareFrom, rushUntil    moment // before those, only due dials begin
 	busyUntil, crowdedUntil moment
 }
 
@@ -85,6 +85,8 @@ func (p *pace) accrue(now moment) {
 func (p *pace) admit(t *ticket, now moment) bool {
 	t.wasDue = t.dueAt <= now
 	switch {
+	case !t.wasDue && now < p.rushUntil:
+		return false
 	case t.isRedial && len(p.redials) < p.window(now) && (t.wasDue || now >= max(p.busyUntil, p.crowdedUntil)):
 	case p.credit >= 1 && (t.wasDue || now >= p.spareFrom):
 		t.paid = true
@@ -112,11 +114,16 @@ func (p *pace) window(now moment) int {
 // untilRoom returns how soon time alone may let a dial begin that cannot now.
 func (p *pace) untilRoom(now moment) time.Duration {
 	pause := max(time.Duration((1-p.credit)*float64(p.gap())), p.spareFrom-now)
+	if p.credit >= 1 { // then no due dial waits for credit
+		pause = max(pause, p.rushUntil-now)
+	}
 	if len(p.redials) > 0 {
 		pause = min(pause, p.redials[0].beganAt+redialLease*p.timeout-now)
 	}
-	if calm := max(p.busyUntil, p.crowdedUntil); now < calm {
-		pause = min(pause, calm-now)
+	for _, calm := range []moment{max(p.busyUntil, p.crowdedUntil), p.rushUntil} {
+		if now < calm {
+			pause = min(pause, calm-now)
+		}
 	}
 	return max(pause, beat)
 }
@@ -136,6 +143,13 @@ func (p *pace) settle(t *ticket, how outcome, now moment) {
 		p.credit++
 	}
 	p.credit = min(p.credit, float64(max(p.peers, mostSaved)))
+}
+
+// noteRush saves little credit, since all of it would be spent at once when the rush ends.
+func (p *pace) noteRush(now moment, left time.Duration) {
+	if p.rushUntil = now + left; left > 0 {
+		p.credit = min(p.credit, mostSaved)
+	}
 }
 
 func (p *pace) noteLateness(now moment, late time.Duration) {

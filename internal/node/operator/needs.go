@@ -23,6 +23,32 @@ func (o *operator) orderDials(duties []duty.Duty) {
 	}
 }
 
+// rushesFrom returns p2p.Config.Rush, for a start at a reading of the monotonic clock.
+// It goes by the confirmed chain spec, since a node that many have just called may be slow to name the chain.
+func (o *operator) rushesFrom(start time.Duration) func() time.Duration {
+	return func() time.Duration {
+		spec := o.pinned.confirmed()
+		if spec.GenesisTime == 0 {
+			return 0
+		}
+		return rushLeft(duty.NewChain(o.record.Network, spec), o.config.pace(), o.Now(), o.seams.Monotonic()-start)
+	}
+}
+
+// rushLeft returns what is left of a slot's first part, in which blocks and attestations are signed.
+// A start's own rush lasts until the end of the first such part in which it signs.
+func rushLeft(chain *duty.Chain, length time.Duration, now time.Time, sinceStart time.Duration) time.Duration {
+	length = min(length, chain.SlotLength/3)
+	slot, begun := chain.SlotAt(now.Add(length / 8)) // a handshake needs time to end
+	if !begun {
+		return 0
+	}
+	if first, _ := chain.SlotAt(now.Add(-sinceStart)); slot == first {
+		slot++
+	}
+	return max(0, chain.Start(slot).Add(length).Sub(now))
+}
+
 // fellowsOf is p2p.Config.Fellows.
 func (o *operator) fellowsOf(peer p2p.ID, most int) (fellows []p2p.ID) {
 	if !o.driver.Running() {
