@@ -23,9 +23,3 @@ func Aggregate(signatures []Signature) (Signature, error) {
 	}
 	return Signature(sum.Compress()), nil
 }
-
-// VerifyAggregate reports whether a signature is the sum of each key's signature on the digest in the same place.
-// Each digest's message must name its key. Otherwise one key could be chosen to cancel another.
-func VerifyAggregate(keys []PublicKey, digests []*Digest, aggregate Signature) bool {
-	return len(keys) == len(digests) && VerifyAggregateOn(1, keys, func(i int) *Digest { return digests[i] }, aggregate)
-}

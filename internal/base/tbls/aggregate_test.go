@@ -8,7 +8,7 @@ import (
 func TestAnAggregateHoldsOnlyForEachKeyOnItsOwnMessage(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
 	var keys []PublicKey
-	var digests []*Digest
+	var messages [][]byte
 	var signatures []Signature
 	for i := range 3 {
 		secret, err := GenerateKey(random)
@@ -16,19 +16,19 @@ func TestAnAggregateHoldsOnlyForEachKeyOnItsOwnMessage(t *testing.T) {
 			t.Fatal(err)
 		}
 		keys = append(keys, secret.PublicKey())
-		digests = append(digests, HashIn("a tag", keys[i][:]))
-		signatures = append(signatures, secret.Sign(digests[i]))
+		messages = append(messages, keys[i][:])
+		signatures = append(signatures, secret.Sign(HashIn("a tag", messages[i])))
 	}
 	sum, err := Aggregate(signatures)
-	if err != nil || !VerifyAggregate(keys, digests, sum) {
+	if err != nil || !VerifyAggregate(1, keys, "a tag", messages, sum) {
 		t.Fatalf("the sum does not hold (error: %v)", err)
 	}
 	for name, holds := range map[string]bool{
-		"fewer keys":         VerifyAggregate(keys[:2], digests[:2], sum),
-		"fewer digests":      VerifyAggregate(keys, digests[:2], sum),
-		"swapped keys":       VerifyAggregate([]PublicKey{keys[1], keys[0], keys[2]}, digests, sum),
-		"a key at infinity":  VerifyAggregate([]PublicKey{keys[0], Zero}, digests[:2], signatures[0]),
-		"nothing":            VerifyAggregate(nil, nil, Signature{0xc0}),
+		"fewer keys":         VerifyAggregate(1, keys[:2], "a tag", messages[:2], sum),
+		"fewer messages":     VerifyAggregate(1, keys, "a tag", messages[:2], sum),
+		"swapped keys":       VerifyAggregate(1, []PublicKey{keys[1], keys[0], keys[2]}, "a tag", messages, sum),
+		"a key at infinity":  VerifyAggregate(1, []PublicKey{keys[0], Zero}, "a tag", messages[:2], signatures[0]),
+		"nothing":            VerifyAggregate(1, nil, "a tag", nil, Signature{0xc0}),
 		"Ethereum's own tag": Verify(keys[0], Hash(keys[0][:]), signatures[0]),
 	} {
 		if holds {
@@ -52,11 +52,11 @@ func BenchmarkVerifyAggregate(b *testing.B) {
 	}
 	sum, err := Aggregate(signatures)
 	for b.Loop() {
-		var digests []*Digest
+		var messages [][]byte
 		for _, key := range keys {
-			digests = append(digests, HashIn("a tag", key[:]))
+			messages = append(messages, key[:])
 		}
-		if err != nil || !VerifyAggregate(keys, digests, sum) {
+		if err != nil || !VerifyAggregate(1, keys, "a tag", messages, sum) {
 			b.Fatal("the sum does not hold")
 		}
 	}

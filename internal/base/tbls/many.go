@@ -16,21 +16,14 @@ import (
 // pairsAtOnce is the most pairings that share the squarings of one Miller loop. They are fewer if a core would be idle.
 const pairsAtOnce = ifma.Rounds * ifma.Lanes
 
-// millerProduct multiplies the Miller loops of some pairs. It returns nil if pair gives nil for a key.
-func millerProduct(cores, count int, pair func(i int) (*blst.P1Affine, *Digest)) *blst.Fp12 {
+// millerProduct multiplies the Miller loops of some pairs, which it takes in parts. It returns nil if a part has no keys.
+func millerProduct(cores, count int, pairs func(from, to int) ([]blst.P1Affine, []blst.P2Affine)) *blst.Fp12 {
 	size := min(pairsAtOnce, ifma.Lanes*max(1, count/ifma.Lanes/max(1, cores)))
 	parts := make([]*blst.Fp12, (count+size-1)/size)
 	fanout.Over(cores, len(parts), func(part int) {
-		var keys []blst.P1Affine
-		var digests []blst.P2Affine
-		for i := part * size; i < min(count, (part+1)*size); i++ {
-			key, digest := pair(i)
-			if key == nil {
-				return
-			}
-			keys, digests = append(keys, *key), append(digests, digest.point)
+		if keys, digests := pairs(part*size, min(count, (part+1)*size)); keys != nil {
+			parts[part] = millerLoops(keys, digests)
 		}
-		parts[part] = millerLoops(keys, digests)
 	})
 	if count == 0 || slices.Contains(parts, nil) {
 		return nil
@@ -41,13 +34,16 @@ func millerProduct(cores, count int, pair func(i int) (*blst.P1Affine, *Digest))
 	return parts[0]
 }
 
-// VerifyAggregateOn is VerifyAggregate on so many cores, which also share the hashing.
-func VerifyAggregateOn(cores int, keys []PublicKey, digest func(i int) *Digest, aggregate Signature) bool {
+// VerifyAggregate reports whether a signature is the sum of each key's signature on the message in the same place, hashed
+// in a domain. Each message must name its key. Otherwise one key could be chosen to cancel another.
+func VerifyAggregate(cores int, keys []PublicKey, domain string, messages [][]byte, aggregate Signature) bool {
 	sum := aggregate.point()
-	if sum == nil {
+	if sum == nil || len(keys) != len(messages) {
 		return false
 	}
-	product := millerProduct(cores, len(keys), func(i int) (*blst.P1Affine, *Digest) { return keys[i].point(), digest(i) })
+	product := millerProduct(cores, len(keys), func(from, to int) ([]blst.P1Affine, []blst.P2Affine) {
+		return pointsOf(keys[from:to]), hashAll(domain, messages[from:to])
+	})
 	return product != nil && blst.Fp12FinalVerify(product, blst.Fp12MillerLoop(sum, generator))
 }
 
@@ -57,17 +53,20 @@ func VerifyAll(claims []Claim, digests []*Digest) bool {
 	const weightBytes = 8
 	weights, signatures := make([]byte, weightBytes*len(claims)), make(blst.P2Affines, len(claims))
 	_, _ = rand.Read(weights) // documented never to fail
-	product := millerProduct(runtime.GOMAXPROCS(0), len(claims), func(i int) (*blst.P1Affine, *Digest) {
-		key, signature := claims[i].Key.point(), claims[i].Signature.point()
-		if key == nil || signature == nil {
-			return nil, nil
+	product := millerProduct(runtime.GOMAXPROCS(0), len(claims), func(from, to int) (keys []blst.P1Affine, hashed []blst.P2Affine) {
+		for i := from; i < to; i++ {
+			key, signature := claims[i].Key.point(), claims[i].Signature.point()
+			if key == nil || signature == nil {
+				return nil, nil
+			}
+			weight := weights[i*weightBytes:][:weightBytes]
+			weight[0] |= 1 // never zero
+			signatures[i] = *signature
+			var weighted blst.P1
+			weighted.FromAffine(key)
+			keys, hashed = append(keys, *weighted.MultAssign(weight, 8*weightBytes).ToAffine()), append(hashed, digests[i].point)
 		}
-		weight := weights[i*weightBytes:][:weightBytes]
-		weight[0] |= 1 // never zero
-		signatures[i] = *signature
-		var weighted blst.P1
-		weighted.FromAffine(key)
-		return weighted.MultAssign(weight, 8*weightBytes).ToAffine(), digests[i]
+		return keys, hashed
 	})
 	if product == nil {
 		return false

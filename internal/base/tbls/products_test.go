@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
 	"testing"
 
 	blst "github.com/supranational/blst/bindings/go"
@@ -30,7 +31,7 @@ func TestDrawnProductsOfPairingsAreBlsts(t *testing.T) {
 			for i := range count {
 				ps[i], qs[i] = someKeys[random.IntN(min(spread, len(someKeys)))], someDigests[random.IntN(min(spread, len(someDigests)))]
 			}
-			got := millerProduct(cores, count, func(i int) (*blst.P1Affine, *Digest) { return &ps[i], &Digest{point: qs[i]} })
+			got := millerProduct(cores, count, func(from, to int) ([]blst.P1Affine, []blst.P2Affine) { return ps[from:to], qs[from:to] })
 			want := blst.Fp12MillerLoopN(qs, ps)
 			got.FinalExp()
 			if want.FinalExp(); !got.Equals(want) {
@@ -43,22 +44,20 @@ func TestDrawnProductsOfPairingsAreBlsts(t *testing.T) {
 func TestAWrongPairFailsAnAggregateInEachLane(t *testing.T) {
 	const count = pairsAtOnce + 9
 	var keys []PublicKey
-	var digests []*Digest
+	var messages [][]byte
 	var sum blst.P2Aggregate
 	for i, key := range randomKeys(count) {
-		keys, digests = append(keys, key.PublicKey()), append(digests, Hash(fmt.Append(nil, i)))
-		sum.Add(key.Sign(digests[i]).point(), false)
+		keys, messages = append(keys, key.PublicKey()), append(messages, fmt.Append(nil, i))
+		sum.Add(key.Sign(Hash(messages[i])).point(), false)
 	}
-	aggregate, other := Signature(sum.ToAffine().Compress()), Hash([]byte("another"))
+	aggregate := Signature(sum.ToAffine().Compress())
 	eachArithmetic(t, func(t *testing.T) {
 		for wrong := -1; wrong < count; wrong++ {
-			digest := func(i int) *Digest {
-				if i == wrong {
-					return other
-				}
-				return digests[i]
+			said := slices.Clone(messages)
+			if wrong >= 0 {
+				said[wrong] = []byte("another")
 			}
-			if valid := VerifyAggregateOn(1, keys, digest, aggregate); valid != (wrong < 0) {
+			if valid := VerifyAggregate(1, keys, ciphersuite, said, aggregate); valid != (wrong < 0) {
 				t.Errorf("with a wrong message at place %d the aggregate is valid: %v", wrong, valid)
 			}
 		}

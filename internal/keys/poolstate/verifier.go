@@ -33,7 +33,7 @@ func (v *Verifier) holds(keys []tbls.PublicKey, statements [][]byte, proof tbls.
 	if _, known := v.held.Load(name); known {
 		return true
 	}
-	holds := tbls.VerifyAggregateOn(v.Cores, keys, func(i int) *tbls.Digest { return tbls.HashIn(proofDomain, statements[i]) }, proof)
+	holds := tbls.VerifyAggregate(v.Cores, keys, proofDomain, statements, proof)
 	if holds && v.Remembers {
 		v.held.Store(name, nil)
 	}
