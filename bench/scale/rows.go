@@ -114,7 +114,7 @@ func newcomer(w *world) {
 		time.Sleep(2 * w.slot) // for it to save
 		fmt.Printf("  it read %.1f MB for a log of %.1f MB, which the execution API sends as hex, and keeps %d MiB %s\n",
 			float64(w.node.served[w.folders].Load()-served)/1e6, float64(w.logBytes())/1e6,
-			field(workerOf(cmd), "status", "RssAnon")>>10, regexp.MustCompile(`proofs_took=\S+`).Find(log))
+			field(workerOf(cmd), "status", "RssAnon")>>10, regexp.MustCompile(`proofs=\S+`).Find(log))
 		stop(cmd)
 		w.running = w.running[:len(w.running)-1]
 	}

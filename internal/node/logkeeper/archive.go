@@ -205,10 +205,22 @@ func (a *archive) unsavedBody(hash duty.Root) []byte {
 }
 
 // hold keeps a body in memory until its record is saved, or has left the chain.
-func (a *archive) hold(hash duty.Root, body []byte) {
+func (a *archive) hold(record lane.Record) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.loose[hash] = body
+	if _, isSaved := a.offsets[record.Header.BodyHash]; record.Body != nil && (!isSaved || a.damaged) {
+		a.loose[record.Header.BodyHash] = record.Body
+	}
+}
+
+// add takes a record that the head has just got.
+func (a *archive) add(step poolstate.Step) {
+	if step.Proved {
+		a.proved[step.After.Word] = true
+	}
+	a.hold(step.Record)
+	a.reserve(step.Record.Header)
+	a.shelve(step.After, step.Record)
 }
 
 // framingOf bounds what a record takes in the file beside its body.

@@ -75,8 +75,8 @@ func (p *pool) update(ctx context.Context) {
 
 func (p *pool) report(before, now error) {
 	log := p.keeper.Log.With("pool", p.definition.Name)
-	if now == nil && !p.caughtUp && p.proofsTook > 0 {
-		log.Info("we have caught up with the pool's log", "proofs_took", p.proofsTook.Round(time.Millisecond))
+	if now == nil && !p.caughtUp && p.proofs > 0 {
+		log.Info("we have caught up with the pool's log", "proofs", p.proofs)
 	}
 	p.caughtUp = p.caughtUp || now == nil
 	switch {
@@ -108,6 +108,7 @@ func (p *pool) mend(ctx context.Context, r *readings) {
 	for i := p.archive.saved; i < r.final.list.Len(); i++ {
 		record, err := p.fetch(ctx, state, r.final.list.Header(i), sources)
 		if err == nil {
+			p.archive.hold(record)
 			state, err = state.Fold(record)
 		}
 		if err != nil {
@@ -219,16 +220,17 @@ func (p *pool) readFinal(ctx context.Context, r *readings, list lane.List, at ex
 	if common := r.head.list.Common(list); common < list.Len() {
 		r.cutHead(common)
 	}
-	for r.final.list.Len() < list.Len() {
-		if len(r.tail) == 0 {
-			if err := p.foldNext(ctx, r, list, sources); err != nil {
-				return err
+	settle := func() {
+		for len(r.tail) > 0 && r.final.list.Len() < list.Len() {
+			r.final, r.tail = copied{list.Prefix(r.final.list.Len() + 1), r.tail[0]}, r.tail[1:]
+			if r.final.list.Len()%saveEvery == 0 {
+				p.save(r)
 			}
 		}
-		r.final, r.tail = copied{list.Prefix(r.final.list.Len() + 1), r.tail[0]}, r.tail[1:]
-		if r.final.list.Len()%saveEvery == 0 {
-			p.save(r)
-		}
+	}
+	settle()
+	if err := p.extend(ctx, r, list, sources, settle); err != nil {
+		return err
 	}
 	r.mark, r.isFinal, r.finalBlock = finalMark{r.final.state.Lane.ID, list.Tip(), at.Time}, true, at.Hash
 	return nil
@@ -246,10 +248,8 @@ func (p *pool) readHead(
 	}
 	defer p.scout(r, list, func(h anchor.Header) ([]byte, error) { return lane.FetchBody(ctx, r.first.Lane.ID, h, sources...) })
 	r.cutHead(r.head.list.Common(list))
-	for r.head.list.Len() < list.Len() {
-		if err := p.foldNext(ctx, r, list, sources); err != nil {
-			return err
-		}
+	if err := p.extend(ctx, r, list, sources, func() {}); err != nil {
+		return err
 	}
 	r.headBlock, r.headNode, r.headBy = at, node, proven.by
 	return nil
@@ -264,34 +264,38 @@ func (r *readings) cutHead(keep int) {
 	}
 }
 
-// foldNext adds a longer list's next record to the head.
-func (p *pool) foldNext(ctx context.Context, r *readings, list lane.List, sources []lane.Source) error {
-	next := r.head.list.Len()
-	if err := p.checkRoom(list.Header(next)); err != nil {
-		return err
+// extend adds to the head the records that only a list has, and calls folded after each.
+func (p *pool) extend(ctx context.Context, r *readings, list lane.List, sources []lane.Source, folded func()) error {
+	id := r.first.Lane.ID
+	feed := poolstate.Feed{
+		Records: uint64(list.Len()),
+		Next: func(state *poolstate.State) (lane.Record, error) {
+			h := list.Header(int(state.Records))
+			if err := p.checkRoom(h); err != nil {
+				return lane.Record{}, err
+			}
+			return p.fetch(ctx, state, h, sources)
+		},
+		Check: func(word anchor.Word, h anchor.Header, verify func() bool) bool {
+			return p.keeper.OnProof(Proof{id, word, h.Time}, verify)
+		},
 	}
-	record, err := p.fetch(ctx, r.head.state, list.Header(next), sources)
-	if err != nil {
-		return err
-	}
-	word := list.TipAt(next + 1).Word
-	state, outcome, err := r.head.state.VerifiedBy(p.verifier()).ApplyWith(record, func(verify func() bool) bool {
-		defer func(began time.Time) { p.proofsTook += time.Since(began) }(time.Now())
-		p.archive.proved[word] = p.keeper.OnProof(Proof{r.first.Lane.ID, word, record.Header.Time}, verify)
-		return p.archive.proved[word]
-	})
-	if err != nil {
-		return err
-	}
-	p.archive.reserve(record.Header)
-	p.archive.shelve(state, record)
-	r.head, r.tail = copied{list.Prefix(next + 1), state}, append(r.tail, state)
+	for step, err := range r.head.state.VerifiedBy(p.verifier()).Steps(feed) {
+		if err = cmp.Or(err, p.checkRoom(step.Record.Header)); err != nil {
+			return err
+		}
+		if p.archive.add(step); step.Proved {
+			p.proofs++
+		}
+		r.head, r.tail = copied{list.Prefix(int(step.After.Records)), step.After}, append(r.tail, step.After)
 
-	log := p.keeper.Log.With("pool", p.definition.Name, "record", next+1)
-	if outcome.Void == nil {
-		log.Info("the pool's log has a new entry", "entry", outcome.Entry.Summary())
-	} else {
-		log.Debug("the pool's log has a void record", "reason", outcome.Void)
+		log := p.keeper.Log.With("pool", p.definition.Name, "record", step.After.Records)
+		if step.Void == nil {
+			log.Info("the pool's log has a new entry", "entry", step.Entry.Summary())
+		} else {
+			log.Debug("the pool's log has a void record", "reason", step.Void)
+		}
+		folded()
 	}
 	return nil
 }
@@ -314,7 +318,6 @@ func (p *pool) fetch(ctx context.Context, state *poolstate.State, h anchor.Heade
 		if body, err = lane.FetchBody(ctx, state.Lane.ID, h, sources...); err != nil {
 			return lane.Record{}, err
 		}
-		p.archive.hold(h.BodyHash, body)
 	}
 	return lane.Record{Header: h, Body: body}, nil
 }

@@ -238,36 +238,38 @@ func read(
 }
 
 // extend folds the headers that the head's state lacks. With no sources it has only the store's bodies.
-func (c *Copy) extend(ctx context.Context, sources func() []lane.Source) (err error) {
+func (c *Copy) extend(ctx context.Context, sources func() []lane.Source) error {
 	var known []lane.Source // FetchBody keeps the one that answers in front
-	for state := c.Head(); state.Records < uint64(c.list.Len()); {
-		record := lane.Record{Header: c.list.Header(int(state.Records))}
-		isFetched := false
-		if state.Wants(record.Header) {
-			if record.Body, err = c.storedBody(int(state.Records)); err != nil {
-				return err
-			}
-			if isFetched = record.Body == nil && sources != nil; isFetched {
-				if known == nil {
-					known = sources()
-				}
-				if record.Body, err = lane.FetchBody(ctx, state.Lane.ID, record.Header, known...); err != nil {
-					return fmt.Errorf("%w: %w", errFetch, err)
-				}
-			}
+	isFetched := map[uint64]bool{}
+	next := func(state *poolstate.State) (record lane.Record, err error) {
+		record.Header = c.list.Header(int(state.Records))
+		if delete(isFetched, state.Records); !state.Wants(record.Header) {
+			return record, nil
 		}
-		next, outcome, err := state.Apply(record)
+		if record.Body, err = c.storedBody(int(state.Records)); err != nil || record.Body != nil || sources == nil {
+			return record, err
+		}
+		if isFetched[state.Records] = true; known == nil {
+			known = sources()
+		}
+		if record.Body, err = lane.FetchBody(ctx, state.Lane.ID, record.Header, known...); err != nil {
+			return record, fmt.Errorf("%w: %w", errFetch, err)
+		}
+		return record, nil
+	}
+	for folded, err := range c.Head().Steps(poolstate.Feed{Records: uint64(c.list.Len()), Next: next}) {
 		if err != nil {
 			return explain(err)
 		}
-		if outcome.Void != nil {
-			c.voids[next.Word] = outcome.Void
-			c.noteMoves(next, record.Body)
+		before, after := c.Head(), folded.After
+		if folded.Void != nil {
+			c.voids[after.Word] = folded.Void
+			c.noteMoves(after, folded.Record.Body)
 		}
-		if len(next.Operators) != len(state.Operators) {
+		if len(after.Operators) != len(before.Operators) {
 			known = nil
 		}
-		c.ahead, state = append(c.ahead, step{record, next, isFetched}), next
+		c.ahead = append(c.ahead, step{folded.Record, after, isFetched[before.Records]})
 	}
 	return nil
 }
