@@ -66,7 +66,7 @@ type Config struct {
 	// Any other frame makes the dial due. It must not block. With nil, no frame can.
 	CanWait func(frame []byte) bool
 	// Rush returns for how much longer duties need the processor and the path, or zero. Among many peers, no dial begins
-	// meanwhile unless it is due. It must not block, or call the links. With nil, there is no rush.
+	// meanwhile that can wait. It must not block, or call the links. With nil, there is no rush.
 	Rush func() time.Duration
 	// Fellows returns up to so many peers that share a committee with a peer, and so have links to it. Where a route is
 	// broken, a link goes through those. It must not block, or call the links. With nil, no link goes through a peer,

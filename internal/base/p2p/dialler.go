@@ -76,6 +76,7 @@ type ticket struct {
 
 	// The dialler's mutex guards the rest.
 	dueAt   moment
+	lastAt  moment // it may wait for a rush that ends before this
 	number  uint64
 	beganAt moment
 	wasDue  bool // when it began
@@ -125,11 +126,12 @@ func (d *dialler) place(t *ticket) {
 	d.remove(d.byPeer[t.peer])
 	switch needs := d.needsOf(t.peer); {
 	case t.hurried || d.pace.peers <= fewPeers:
-		t.dueAt = 0
+		t.dueAt, t.lastAt = 0, 0
 	case len(needs) > 0:
 		t.dueAt = slices.MinFunc(needs, func(a, b need) int { return cmp.Compare(a.dueAt, b.dueAt) }).dueAt
+		t.lastAt = needs[0].at - leastLead*d.timeout
 	default:
-		t.dueAt = never
+		t.dueAt, t.lastAt = never, never
 	}
 	at, _ := slices.BinarySearchFunc(d.waiting, t, compareTickets)
 	d.waiting, d.byPeer[t.peer] = slices.Insert(d.waiting, at, t), t
@@ -191,7 +193,7 @@ func (d *dialler) need(peer ID, at moment) {
 	soonest := now + max(left/3-d.timeout, 0)
 	dueAt := max(at-between(leastLead*d.timeout, mostLead*d.timeout), between(soonest, soonest+left/3))
 	d.needs[peer] = slices.Insert(needs[:min(len(needs), needsKept-1)], place, need{at, dueAt})
-	if t := d.byPeer[peer]; t != nil && dueAt < t.dueAt {
+	if t := d.byPeer[peer]; t != nil && (dueAt < t.dueAt || place == 0) {
 		d.place(t)
 	}
 }
@@ -291,7 +293,7 @@ func (n *network) WaitingDials() (due, untried int) {
 	defer d.mu.Unlock()
 	now := d.now()
 	for _, t := range d.waiting {
-		if !t.isRedial && t.dueAt <= now {
+		if !t.isRedial && t.dueAt <= now && !d.pace.awaitsRush(t, now) {
 			due++
 		}
 		if t.failures == 0 {

@@ -216,3 +216,21 @@ func TestOnlyDueDialsBeginInARush(t *testing.T) {
 		})
 	}
 }
+
+func TestADueDialAwaitsARushOnlyIfItKeepsItsLead(t *testing.T) {
+	t.Parallel()
+	const rush = 6 * realTimeout
+	for needed, want := range map[time.Duration]bool{rush + leastLead*realTimeout - 1: false, rush + leastLead*realTimeout: true} {
+		synctest.Test(t, func(t *testing.T) {
+			began := dialAll(t, ticket{}, realTimeout, answered, func(d *dialler) {
+				d.rush = func() time.Duration { return max(0, rush-d.now()) }
+				for peer := range ID(600) {
+					d.need(peer, needed)
+				}
+			})
+			if first, last := slices.Min(began), slices.Max(began); first >= rush != want || last > needed*2/3 {
+				t.Errorf("for a need after %v, the dials began from %v to %v", needed, first, last)
+			}
+		})
+	}
+}

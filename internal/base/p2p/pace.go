@@ -85,7 +85,7 @@ func (p *pace) accrue(now moment) {
 func (p *pace) admit(t *ticket, now moment) bool {
 	t.wasDue = t.dueAt <= now
 	switch {
-	case !t.wasDue && now < p.rushUntil:
+	case p.awaitsRush(t, now):
 		return false
 	case t.isRedial && len(p.redials) < p.window(now) && (t.wasDue || now >= max(p.busyUntil, p.crowdedUntil)):
 	case p.credit >= 1 && (t.wasDue || now >= p.spareFrom):
@@ -104,6 +104,11 @@ func (p *pace) admit(t *ticket, now moment) bool {
 	return true
 }
 
+// awaitsRush lets a due dial wait too, if it will still have the least lead.
+func (p *pace) awaitsRush(t *ticket, now moment) bool {
+	return now < p.rushUntil && (now < t.dueAt || p.rushUntil <= t.lastAt)
+}
+
 func (p *pace) window(now moment) int {
 	if now < p.crowdedUntil && p.peers > fewPeers {
 		return crowdedWindow
@@ -114,7 +119,7 @@ func (p *pace) window(now moment) int {
 // untilRoom returns how soon time alone may let a dial begin that cannot now.
 func (p *pace) untilRoom(now moment) time.Duration {
 	pause := max(time.Duration((1-p.credit)*float64(p.gap())), p.spareFrom-now)
-	if p.credit >= 1 { // then no due dial waits for credit
+	if p.credit >= 1 { // then no dial waits for credit
 		pause = max(pause, p.rushUntil-now)
 	}
 	if len(p.redials) > 0 {
