@@ -16,8 +16,9 @@ var drawnInBulk = flag.Int("bulk", 300, "how many drawn messages and keys to com
 func TestDrawnMessagesHashAsWithBlst(t *testing.T) {
 	eachArithmetic(t, func(t *testing.T) {
 		random := seeded(1)
-		for done, count := 0, 0; done < *drawnInBulk; done += count {
-			count = 1 + int(random.Uint64()%(2*pairsAtOnce))
+		for done := 0; done < *drawnInBulk; {
+			count := 1 + int(random.Uint64()%(2*pairsAtOnce))
+			done += count
 			messages, domain := make([][]byte, count), ciphersuite[:1+random.Uint64()%uint64(len(ciphersuite))]
 			for i := range messages {
 				messages[i] = make([]byte, random.Uint64()%4*(random.Uint64()%100))
