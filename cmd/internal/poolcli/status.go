@@ -72,11 +72,13 @@ func (p openPool) showStatus(ctx context.Context, readOnly bool) error {
 		return fmt.Errorf("the members were not asked about the validators: %w", p.CheckHotKey())
 	}
 	p.Progress("asking the operators and the chain how the validators are doing", 0, len(roster.Validators))
-	report, err := watch.Look(ctx, roster, p.node, p.Timeout)
-	if err != nil {
-		return err
+	facts := watch.Gather(ctx, roster, p.node, p.Timeout)
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
-	cli.Show(p.cmd, report, func(*cobra.Command, *watch.Report) { p.printReport(report) })
+	facts.OnlyTroubled = len(roster.Validators) > mostListed && !cli.AsJSON(p.cmd)
+	report := watch.Judge(facts)
+	cli.Show(p.cmd, report, func(*cobra.Command, *watch.Report) { p.printReport(report, !facts.OnlyTroubled) })
 	return cli.Unhealthy.Wrap(report.Err())
 }
 
@@ -123,12 +125,12 @@ func (p openPool) printLog(log report.LogSummary) {
 	p.sayWaiting(log.Waiting)
 }
 
-func (p openPool) printReport(report *watch.Report) {
+func (p openPool) printReport(report *watch.Report, listsEach bool) {
 	p.printLog(report.Log)
 	for _, line := range report.Rule {
 		cli.Say(p.cmd, "%s", line)
 	}
-	if len(report.Validators) <= mostListed {
+	if listsEach {
 		p.printEach(report.Validators)
 	}
 	able, of := report.CanSign()

@@ -11,13 +11,32 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
-// lookUp begins each validator's report, and returns its account or nil. In a large pool each look misses the caches.
-func (j *judge) lookUp() []*Account {
-	const atOnce = 4096
-	accounts := make([]*Account, len(j.Roster.Validators))
+// judgeValidators goes in batches, so that a report with only the troubled never holds all.
+func (j *judge) judgeValidators() {
+	const atOnce = 1 << 14
+	if j.report.Validators = []Validator{}; !j.OnlyTroubled {
+		j.report.Validators = make([]Validator, 0, len(j.Roster.Validators))
+	}
+	var members committee
+	batch := make([]Validator, min(atOnce, len(j.Roster.Validators)))
+	for logged := range slices.Chunk(j.Roster.Validators, atOnce) {
+		for i, account := range j.lookUp(batch, logged) {
+			v := &batch[i]
+			members = j.judgeValidator(v, &logged[i], account, members[:0])
+			if !j.OnlyTroubled || v.lacksMember() || v.Causes != nil {
+				j.report.Validators = append(j.report.Validators, *v)
+			}
+		}
+	}
+}
+
+// lookUp begins some validators' reports, and returns each one's account or nil. In a large pool each look misses the caches.
+func (j *judge) lookUp(reports []Validator, all []report.ValidatorSummary) []*Account {
+	const atOnce = 1024
+	accounts := make([]*Account, len(all))
 	fanout.Cores(1+len(accounts)/atOnce, func(part int) {
 		for i := part * atOnce; i < min(len(accounts), (part+1)*atOnce); i++ {
-			logged, v := &j.Roster.Validators[i], &j.report.Validators[i]
+			logged, v := &all[i], &reports[i]
 			*v = Validator{PublicKey: logged.PublicKey, Generation: logged.Generation, FromEpoch: logged.FromEpoch}
 			v.Customer = j.Roster.customerAt(v.PublicKey, j.epoch)
 			if accounts[i] = j.Registry.Accounts[v.PublicKey]; accounts[i] != nil && j.report.Votes != nil {

@@ -201,7 +201,13 @@ func (r *Report) Err() error {
 }
 
 // blind reports whether the pool may seem to have no validators only because its log could not be read.
-func (r *Report) blind() bool { return len(r.Validators) == 0 && r.has(logBehind) }
+func (r *Report) blind() bool { return !r.hasValidators() && r.has(logBehind) }
+
+func (r *Report) hasValidators() bool {
+	return slices.ContainsFunc(Signings, func(s Signing) bool { return r.Signing[s] > 0 })
+}
+
+func (v Validator) lacksMember() bool { return v.Signing != Ended && v.Ready < len(v.Members) }
 
 func (r *Report) has(k *kind) bool {
 	return slices.ContainsFunc(r.Findings, func(f Finding) bool { return f.Cause == k.cause })
@@ -209,7 +215,6 @@ func (r *Report) has(k *kind) bool {
 
 // MembersInOrder reports whether every member is ready, and no work on keys is left.
 func (r *Report) MembersInOrder() bool {
-	lacksMember := func(v Validator) bool { return v.Signing != Ended && v.Ready < len(v.Members) }
-	return len(r.Validators) > 0 && !slices.ContainsFunc(r.Validators, lacksMember) &&
+	return r.hasValidators() && !slices.ContainsFunc(r.Validators, Validator.lacksMember) &&
 		!slices.ContainsFunc([]*kind{willStop, retired, unfinished, unerased, unusedShares}, r.has)
 }

@@ -19,6 +19,11 @@ const recentEpochs = 4
 
 // Look asks each source once, and reports. node may be nil. Each answer may take as long as patience.
 func Look(ctx context.Context, roster *Roster, node *beacon.Client, patience time.Duration) (*Report, error) {
+	return Judge(Gather(ctx, roster, node, patience)), ctx.Err()
+}
+
+// Gather is the asking of Look. The facts count for nothing if ctx has ended.
+func Gather(ctx context.Context, roster *Roster, node *beacon.Client, patience time.Duration) Facts {
 	facts := Facts{Roster: roster, Words: map[cluster.OperatorID]*Word{}}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
@@ -47,7 +52,7 @@ func Look(ctx context.Context, roster *Roster, node *beacon.Client, patience tim
 	facts.Recent = history.Last(recentEpochs)
 	asking.Wait()
 	facts.Now = time.Now()
-	return Judge(facts), ctx.Err()
+	return facts
 }
 
 func (r *Roster) assignments() map[cluster.OperatorID]*assignment {
