@@ -96,7 +96,7 @@ func (c *Courier) beginErrand(slot duty.Slot) {
 // nextPatience spares the links and the node what has not helped.
 func (e *errand) nextPatience(last time.Duration) time.Duration {
 	switch {
-	case e.headAt.IsZero(), e.importedAt.IsZero() && e.headAt.Sub(e.askedAt) > turn:
+	case e.headAt.IsZero(), e.askedAt.IsZero():
 		return last - last/64
 	case e.importedAt.IsZero(): // gossip has overtaken the answer
 		return min(max(2*last, shortPatience), longPatience)
@@ -133,7 +133,12 @@ func (c *Courier) advance(e *errand) {
 		if s.isAsked {
 			continue
 		}
-		if wait := max(time.Until(s.sightedAt.Add(c.patience)), time.Until(e.turnEnd)); wait > 0 {
+		wait := max(time.Until(s.sightedAt.Add(c.patience)), time.Until(e.turnEnd))
+		if late := -wait; late > turn/2 { // we have waited for a processor, so the block or our head is likely to wait too
+			wait = min(4*late, longPatience)
+			e.turnEnd = time.Now().Add(wait)
+		}
+		if wait > 0 {
 			e.timer.Reset(wait)
 			return
 		}

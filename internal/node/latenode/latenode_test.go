@@ -169,6 +169,29 @@ func TestABusyFellowIsTheOnlyOneToSendItsBlock(t *testing.T) {
 	})
 }
 
+// All is slow on a starved machine, so its head seems late and every fellow silent.
+func TestAStarvedOperatorDoesNotAskOneFellowAfterAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := newFellows(t, 14, 0)
+		for i, m := range all[1:] {
+			m.lie = func(id, *message) {}
+			all[0].Sighted(id(i+1), 2)
+		}
+		for range 4 {
+			all[0].Courier.mu.Lock()
+			all[0].errand.timer.Stop() // as if it rang 200 ms late
+			all[0].Courier.mu.Unlock()
+			time.Sleep(firstTurn + 200*ms)
+			all[0].Sighted(id(20+len(all[0].errand.sources)), 2)
+		}
+		all[0].imports(2)
+		all[0].Sighted(1, 3)
+		if time.Sleep(trip * 2); all[0].asked > 2 {
+			t.Errorf("it has asked %d times", all[0].asked)
+		}
+	})
+}
+
 func TestLiarsNeitherLoadOurNodeNorKeepTheBlockFromIt(t *testing.T) {
 	for name, lie := range map[string]func(slot duty.Slot) []message{
 		"silence": func(duty.Slot) []message { return nil },
