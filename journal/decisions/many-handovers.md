@@ -47,3 +47,14 @@ Each ran once, on eight cores that other runs shared. All but `take-fees` had re
 
 `rebalance.yaml` takes over an hour of 32 cores, and was not run. `rebalance-small.yaml` passes in CI.
 No event of a scenario orders a switch, so the four epochs lengthen only the tests that run a pool's commands beside one.
+
+## A lead in the last slot
+
+`make migration` had once landed 2,047 of 2,048 attestations over a `pool replace` of some 200 keys. Its epoch is two slots of 2 s, so `Margin` is 0.5 s. On a public network it is 48 s.
+
+That one test, on three shared cores, failed 2 of 4 times: 1,662 of 1,664, and 1,912 of 1,920. A fifth run, at a load average of 400, lost a third of its duties and shows nothing.
+The logs of the second failure were kept. One member began a batch 0.62 to 0.65 s before the epoch's end, as its pace allowed. The others took up to 0.6 s to follow. Their certificates were saved from 0.2 s before the epoch to 0.12 s after its start, too late for the new shares' plans, so eight keys lost the first slot. The first failure looks the same as far as its logs go. The original one left no such logs, so that it had this cause is an inference.
+
+**Wrong guesses.** With one vote missing, we suspected the one imported key, and then the test's counting.
+
+**Fix.** The first waits of a burst are its shortest, so three times those is too little. With many keys due, a member now leads in an epoch's last slot only if it has measured no wait and has lost an epoch already. With eight slots or more in an epoch, `Margin` ruled that out before. With fewer, a large move may take an epoch longer.

@@ -48,7 +48,7 @@ The eleven scripts of slash and suspects that use v0.2.0 were run by the retirem
 
 ## `make migration`
 
-Its first run, on the same four cores, which four other fleets shared for its first half: four tests pass, and **one fails.** `TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded` landed 2,047 of 2,048 attestations over the `pool replace` after its migration. The cause is not known, and it was not run again.
+Its first run, on the same four cores, which four other fleets shared for its first half: four tests pass, and **one fails.** `TestScriptAPoolOfTheFirstReleaseMigratesAfterAllHaveUpgraded` landed 2,047 of 2,048 attestations over the `pool replace` after its migration. Later runs have [traced a miss of that kind](../decisions/many-handovers.md#a-lead-in-the-last-slot).
 The logs' ends have one warning, which may be harmless: at the handover, the member that left refused an aggregate for lack of a share.
 
 ## Only read, or not tried

@@ -55,10 +55,11 @@ func (a *Agent) hasTimeToLead(now duty.Epoch) bool {
 	a.mu.Unlock()
 	chain := a.Host.Chain()
 	half := time.Duration(chain.SlotsPerEpoch) * chain.SlotLength / 2
-	if longest == 0 && a.putOffTo != now {
-		return a.leftOf(now) >= half
+	if longest == 0 {
+		return a.putOffTo == now || a.leftOf(now) >= half
 	}
-	return a.leftOf(now) >= min(waitsToFit*longest, half)
+	// The first waits of a burst are its shortest. So the last slot is left to those who follow, also where Margin is less.
+	return a.leftOf(now) >= min(max(waitsToFit*longest, chain.SlotLength), half)
 }
 
 // putsOff reports whether a switch waits for the next epoch, since no member has a limit at stake. The caller holds the lock.
