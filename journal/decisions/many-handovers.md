@@ -58,3 +58,5 @@ The logs of the second failure were kept. One member began a batch 0.62 to 0.65 
 **Wrong guesses.** With one vote missing, we suspected the one imported key, and then the test's counting.
 
 **Fix.** The first waits of a burst are its shortest, so three times those is too little. With many keys due, a member now leads in an epoch's last slot only if it has measured no wait and has lost an epoch already. With eight slots or more in an epoch, `Margin` ruled that out before. With fewer, a large move may take an epoch longer.
+
+Afterwards the test passed 4 of 4 times, two at once on those cores. That is too few to prove the miss gone. `pool replace` took 28, 29, 52 and 64 s, against 26 to 32 s before. The two slow runs shared their cores with compiles, and their handovers were spread over five and seven epochs, against one to three. The keys sign meanwhile.
