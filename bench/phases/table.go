@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"runtime"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -16,18 +15,19 @@ import (
 
 // table is the account of one run. It leaves the liars' own timelines out, and counts from each slot's block.
 type table struct {
-	cluster *record.Cluster
-	seen    *seen
-	report  record.Report
-	slots   []record.Slot
-	faults  []scenario.Fault
+	cluster  *record.Cluster
+	machines []*seen
+	report   record.Report
+	slots    []record.Slot
+	faults   map[uint32][]scenario.Fault // by operator
 }
 
 // finish is an operator's last attestation of a slot to end some phase.
 type finish struct {
 	shift
-	ms   float64
-	last tracker.Duty
+	machine *seen
+	ms      float64
+	last    tracker.Duty
 }
 
 func (t *table) write(w io.Writer) error {
@@ -53,7 +53,7 @@ func (t *table) writePhase(w io.Writer, phase tracker.Phase) {
 		if all := t.finishes(slot, phase); len(all) > 0 {
 			half, most, last = append(half, at(all, 50).ms), append(most, at(all, 90).ms), append(last, at(all, 100).ms)
 		}
-		t.eachStep(slot, phase, func(_ shift, _ tracker.Duty, from, to float64) { spent = append(spent, max(0, to-max(0, from))) })
+		t.eachStep(slot, phase, func(f finish, from float64) { spent = append(spent, max(0, f.ms-max(0, from))) })
 	}
 	if len(spent) > 0 {
 		fmt.Fprintf(w, "%-7s %4.0f %4.0f %4.0f | %5.1f %5.1f %5.1f\n", phase,
@@ -61,25 +61,34 @@ func (t *table) writePhase(w io.Writer, phase tracker.Phase) {
 	}
 }
 
-// writeUse says what the machine and the operators did until 90% of them had signed.
+// writeUse says what the machines and the operators did until 90% of them had signed.
 func (t *table) writeUse(w io.Writer) {
-	var busy, running, queued, inKernel []float64
+	var running, queued, inKernel []float64
+	busy := map[*seen][]float64{}
 	for _, slot := range t.slots {
 		all := t.finishes(slot, "sign")
 		if len(all) == 0 {
 			continue
 		}
-		from, to := t.loadAt(slot.BlockAtMS), t.loadAt(slot.BlockAtMS+int64(at(all, 90).ms))
-		if ticks := to.busy + to.idle - from.busy - from.idle; ticks > 0 {
-			busy = append(busy, 100*(to.busy-from.busy)/ticks)
+		for _, m := range t.machines {
+			if percent, known := m.busyShare(slot.BlockAtMS, slot.BlockAtMS+int64(at(all, 90).ms)); known {
+				busy[m] = append(busy[m], percent)
+			}
 		}
 		for _, f := range all {
-			if u, has := t.seen.usages[f.shift]; has {
-				running, queued, inKernel = append(running, u.running), append(queued, u.queued), append(inKernel, u.inKernel)
+			if u, has := f.machine.Usages[f.shift]; has {
+				running, queued, inKernel = append(running, u.Running), append(queued, u.Queued), append(inKernel, u.InKernel)
 			}
 		}
 	}
-	fmt.Fprintf(w, "until 90%% had signed, the %d cores were %.0f%% busy\n", runtime.NumCPU(), mean(busy))
+	cores, means := 0, []float64{}
+	for m, percents := range busy {
+		cores, means = cores+m.Cores, append(means, mean(percents))
+	}
+	fmt.Fprintf(w, "until 90%% had signed, the %d cores were %.0f%% busy\n", cores, mean(means))
+	if len(means) > 1 {
+		fmt.Fprintf(w, "  by machine: from %.0f%% to %.0f%%, and %.0f%% at the median\n", slices.Min(means), slices.Max(means), quantile(means, 50))
+	}
 	fmt.Fprintf(w, "an operator's threads in a slot: ran %.1f ms, of it %.1f in the kernel; waited %.1f ms for a core\n",
 		mean(running), mean(inKernel), mean(queued))
 }
@@ -87,12 +96,14 @@ func (t *table) writeUse(w io.Writer) {
 // writeLast compares the last tenth of the operators to sign with all of them.
 func (t *table) writeLast(w io.Writer) {
 	ofAll, ofLast, all, last := map[string]float64{}, map[string]float64{}, 0.0, 0.0
+	lastOn := map[*seen]float64{}
 	for _, slot := range t.slots {
 		finishes := t.finishes(slot, "sign")
 		for i, f := range finishes {
 			cause := t.causeOf(slot, f)
 			if ofAll[cause], all = ofAll[cause]+1, all+1; i >= len(finishes)*9/10 {
 				ofLast[cause], last = ofLast[cause]+1, last+1
+				lastOn[f.machine]++
 			}
 		}
 	}
@@ -101,11 +112,15 @@ func (t *table) writeLast(w io.Writer) {
 		fmt.Fprintf(w, " %s %.0f (%.0f);", cause, 100*ofLast[cause]/last, 100*ofAll[cause]/all)
 	}
 	fmt.Fprintln(w)
+	if worst := len(t.machines) / 10; worst > 0 && len(lastOn) > worst {
+		counts := slices.Sorted(maps.Values(lastOn))
+		fmt.Fprintf(w, "the worst tenth of the machines had %.0f%% of them\n", 100*mean(counts[len(counts)-worst:])*float64(worst)/last)
+	}
 }
 
 // causeOf returns the first reason that applies for which an operator may have been late.
 func (t *table) causeOf(slot record.Slot, f finish) string {
-	if own := t.faultOf(f.operator, slot); own != "" {
+	if own := t.faultOf(f.Operator, slot); own != "" {
 		return "own " + string(own)
 	}
 	late, faulty := 0, 0
@@ -128,8 +143,8 @@ func (t *table) causeOf(slot record.Slot, f finish) string {
 }
 
 func (t *table) faultOf(id uint32, slot record.Slot) (worst scenario.Action) {
-	for _, f := range t.faults {
-		isNow := f.Operator == id && f.Touches(slot.BlockAtMS, t.cluster.DueMS(slot.Slot))
+	for _, f := range t.faults[id] {
+		isNow := f.Touches(slot.BlockAtMS, t.cluster.DueMS(slot.Slot))
 		if isNow && (worst == "" || worst == scenario.LateBlock || f.Do == scenario.Lie) {
 			worst = f.Do
 		}
@@ -140,34 +155,31 @@ func (t *table) faultOf(id uint32, slot record.Slot) (worst scenario.Action) {
 // finishes returns each operator's end of a phase, earliest first.
 func (t *table) finishes(slot record.Slot, phase tracker.Phase) []finish {
 	latest := map[shift]finish{}
-	t.eachStep(slot, phase, func(s shift, d tracker.Duty, _, to float64) {
-		if former, has := latest[s]; !has || to > former.ms {
-			latest[s] = finish{s, to, d}
+	t.eachStep(slot, phase, func(f finish, _ float64) {
+		if former, has := latest[f.shift]; !has || f.ms > former.ms {
+			latest[f.shift] = f
 		}
 	})
 	return slices.SortedFunc(maps.Values(latest), func(a, b finish) int { return cmp.Compare(a.ms, b.ms) })
 }
 
 // eachStep visits each duty of a slot that has ended a phase.
-func (t *table) eachStep(slot record.Slot, phase tracker.Phase, visit func(_ shift, _ tracker.Duty, fromMS, toMS float64)) {
+func (t *table) eachStep(slot record.Slot, phase tracker.Phase, visit func(_ finish, fromMS float64)) {
 	block := float64(slot.BlockAtMS - t.cluster.StartMS(slot.Slot))
-	for s, duties := range t.seen.duties {
-		if s.slot != slot.Slot || t.faultOf(s.operator, slot) == scenario.Lie {
-			continue
-		}
-		for _, d := range duties {
-			for _, step := range d.Steps {
-				if step.Phase == phase && !step.Unfinished {
-					visit(s, d, step.FromMS-block, step.ToMS-block)
+	for _, m := range t.machines {
+		for s, duties := range m.Duties {
+			if s.Slot != slot.Slot || t.faultOf(s.Operator, slot) == scenario.Lie {
+				continue
+			}
+			for _, d := range duties {
+				for _, step := range d.Steps {
+					if step.Phase == phase && !step.Unfinished {
+						visit(finish{s, m, step.ToMS - block, d}, step.FromMS-block)
+					}
 				}
 			}
 		}
 	}
-}
-
-func (t *table) loadAt(ms int64) load {
-	i, _ := slices.BinarySearchFunc(t.seen.loads, ms, func(l load, ms int64) int { return cmp.Compare(l.atMS, ms) })
-	return t.seen.loads[min(i, len(t.seen.loads)-1)]
 }
 
 func at[T any](sorted []T, percent int) T { return sorted[(len(sorted)-1)*percent/100] }

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,47 +23,63 @@ import (
 
 // shift is one operator's part in one slot.
 type shift struct {
-	operator uint32
-	slot     duty.Slot
+	Operator uint32
+	Slot     duty.Slot
 }
 
 // usage is what a worker's threads have done, in milliseconds.
-type usage struct{ running, queued, inKernel float64 }
+type usage struct{ Running, Queued, InKernel float64 }
 
 // load is the whole machine's processor time up to a moment, in ticks.
 type load struct {
-	atMS       int64
-	busy, idle float64
+	AtMS       int64
+	Busy, Idle float64
 }
 
-// seen is what was sampled during a run.
+// seen is what was sampled on one machine during a run.
 type seen struct {
 	mu     sync.Mutex
-	duties map[shift][]tracker.Duty // the attestations
-	usages map[shift]usage
-	loads  []load
+	Duties map[shift][]tracker.Duty // the attestations
+	Usages map[shift]usage
+	Loads  []load
+	Cores  int
 }
 
-// watch samples a run until its last slot has ended.
-func watch(ctx context.Context, dir string, c *record.Cluster) *seen {
-	s, end := &seen{duties: map[shift][]tracker.Duty{}, usages: map[shift]usage{}}, c.FirstSlot+duty.Slot(c.Slots)
-	operators := map[uint32]bool{}
-	for _, v := range c.Validators {
-		for _, id := range v.Operators {
-			operators[id] = true
-		}
+// watch samples the operators in a folder until the run's last slot is nearly over. It needs only the cluster's clock.
+func watch(ctx context.Context, dir string, c *record.Cluster) (*seen, error) {
+	if time.Now().UnixMilli() > c.StartMS(c.FirstSlot+1) {
+		return nil, fmt.Errorf("the run in %s has begun its slots already", dir)
 	}
+	folders, err := os.ReadDir(filepath.Dir(record.OperatorDir(dir, 1)))
+	if err != nil {
+		return nil, err
+	}
+	s := &seen{Duties: map[shift][]tracker.Duty{}, Usages: map[shift]usage{}, Cores: runtime.NumCPU()}
 	var all sync.WaitGroup
 	all.Go(func() {
-		for ; time.Now().UnixMilli() < c.StartMS(end); time.Sleep(20 * time.Millisecond) {
-			s.loads = append(s.loads, readLoad())
+		for end := c.StartMS(c.FirstSlot+duty.Slot(c.Slots)) - c.SlotMS/8; time.Now().UnixMilli() < end; time.Sleep(20 * time.Millisecond) {
+			s.Loads = append(s.Loads, readLoad())
 		}
 	})
-	for id := range operators {
-		all.Go(func() { s.follow(ctx, record.OperatorDir(dir, id), id, c) })
+	for _, folder := range folders {
+		if id, err := strconv.ParseUint(folder.Name(), 10, 32); err == nil {
+			all.Go(func() { s.follow(ctx, record.OperatorDir(dir, uint32(id)), uint32(id), c) })
+		}
 	}
 	all.Wait()
-	return s
+	return s, nil
+}
+
+// busyShare returns the percentage of the machine's processor time that was used between two moments.
+func (s *seen) busyShare(fromMS, toMS int64) (percent float64, known bool) {
+	from, to := s.loadAt(fromMS), s.loadAt(toMS)
+	ticks := to.Busy + to.Idle - from.Busy - from.Idle
+	return 100 * (to.Busy - from.Busy) / ticks, ticks > 0
+}
+
+func (s *seen) loadAt(ms int64) load {
+	i, _ := slices.BinarySearchFunc(s.Loads, ms, func(l load, ms int64) int { return cmp.Compare(l.AtMS, ms) })
+	return s.Loads[min(i, len(s.Loads)-1)]
 }
 
 // follow looks at one operator near the end of each slot, when it is idle. A timeline is there one slot later.
@@ -73,8 +92,8 @@ func (s *seen) follow(ctx context.Context, dir string, id uint32, c *record.Clus
 		pid := strings.TrimSpace(string(text))
 		now, duties := readUsage(pid), ask(ctx, dir, slot-1)
 		s.mu.Lock()
-		if s.duties[shift{id, slot - 1}] = duties; pid == formerPID && now.running > before.running {
-			s.usages[shift{id, slot}] = usage{now.running - before.running, now.queued - before.queued, now.inKernel - before.inKernel}
+		if s.Duties[shift{id, slot - 1}] = duties; pid == formerPID && now.Running > before.Running {
+			s.Usages[shift{id, slot}] = usage{now.Running - before.Running, now.Queued - before.Queued, now.InKernel - before.InKernel}
 		}
 		s.mu.Unlock()
 		before, formerPID = now, pid
@@ -102,9 +121,9 @@ func readUsage(pid string) (u usage) {
 	threads, _ := filepath.Glob("/proc/" + pid + "/task/*/schedstat") // the pattern is well formed
 	for _, thread := range threads {
 		ns := numbersIn(thread, 2)
-		u.running, u.queued = u.running+ns[0]/1e6, u.queued+ns[1]/1e6
+		u.Running, u.Queued = u.Running+ns[0]/1e6, u.Queued+ns[1]/1e6
 	}
-	u.inKernel = numbersIn("/proc/"+pid+"/stat", 15)[14] * 10
+	u.InKernel = numbersIn("/proc/"+pid+"/stat", 15)[14] * 10
 	return u
 }
 
