@@ -60,8 +60,10 @@ type Config struct {
 	Peers   int           // how many the operator is about to link to
 	// Linking reports whether dials of those are due, and wait for a processor. It may be nil.
 	Linking func() bool
-	Notes   Notes
-	Log     *slog.Logger // nil discards
+	// Busy reports whether we are short of a processor. It may be nil.
+	Busy  func() bool
+	Notes Notes
+	Log   *slog.Logger // nil discards
 	// Admits reports whether a key is that of an operator or a pool that we work with. It is nil for a pool.
 	Admits func(Key) bool
 }
@@ -111,6 +113,8 @@ func Start(cfg Config) *Node {
 	}
 	return n
 }
+
+func (n *Node) isBusy() bool { return n.Busy != nil && n.Busy() }
 
 func (n *Node) isOperator() bool { return n.Admits != nil }
 

@@ -28,6 +28,7 @@ const (
 
 // outset is what an operator goes by before its first test.
 type outset struct {
+	began     time.Time
 	hold      time.Duration
 	holdEnded chan struct{} // nil if there is no hold
 	dialled   chan struct{} // closed once no due dial waits; nil if there is no hold
@@ -38,9 +39,15 @@ type outset struct {
 // found reports whether others have found us where they look.
 func (o *outset) found() bool { return len(o.callers) >= leastCallers }
 
+// outweighsABusyTest reports whether our callers count for more than a test that failed while we were short of a processor.
+// To take the port for shut would add the forwarders' work, and so fail the next test too.
+func (o *outset) outweighsABusyTest() bool {
+	return len(o.callers) > smallPool || time.Since(o.began) < longestLinking
+}
+
 func (n *Node) beginOutset() {
 	o := &n.reach.outset
-	o.callers = map[Key]bool{}
+	o.began, o.callers = time.Now(), map[Key]bool{}
 	if n.Peers <= smallPool {
 		return
 	}

@@ -153,8 +153,9 @@ func (n *Node) Check(ctx context.Context) Reach {
 	n.setChecking(true)
 	defer n.setChecking(false)
 	n.await(ctx, r.changed, func() bool { return n.roster.countLines() >= checkers || n.roster.allTried.Load() })
-	result := n.askForCallbacks()
+	result, wasBusy := n.askForCallbacks(), n.isBusy()
 	n.await(ctx, r.called, r.allCame)
+	wasBusy = wasBusy || n.isBusy()
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -167,7 +168,8 @@ func (n *Node) Check(ctx context.Context) Reach {
 	}
 	result.Callers = len(callers)
 	r.awaited = nil
-	onlyBusy := !result.open() && r.outset.found() && len(r.outset.callers) > callersBefore+result.Callers
+	stillCalled := len(r.outset.callers) > callersBefore+result.Callers
+	onlyBusy := !result.open() && r.outset.found() && (stillCalled || wasBusy && r.outset.outweighsABusyTest())
 	if result.Asked > 0 && ctx.Err() == nil && !onlyBusy {
 		r.last = result
 		n.reviewHidden()

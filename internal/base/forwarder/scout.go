@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// A scout that has found no operator is followed by the next after scoutPause.
-	scoutPause = 250 * time.Millisecond
+	// A scout that has found no operator is followed by the next after scoutPause, which doubles up to longestScoutPause.
+	scoutPause        = 250 * time.Millisecond
+	longestScoutPause = time.Second
 	// scoutTime is how long a busy operator may take over its hello.
 	scoutTime = 10 * time.Second
 	// Of a name's IP addresses we try so many, and each has a head start on the next.
@@ -130,7 +131,7 @@ func (s *scouting) dialIP(ctx context.Context, at netip.AddrPort) (net.Conn, err
 // awaitOperator fails only when ctx ends.
 func (s *scouting) awaitOperator(ctx context.Context, at netip.AddrPort) error {
 	failure := noAnswer
-	for {
+	for pause := scoutPause; ; pause = min(2*pause, longestScoutPause) {
 		sent := s.send(at)
 		select {
 		case <-sent.ended:
@@ -146,7 +147,7 @@ func (s *scouting) awaitOperator(ctx context.Context, at netip.AddrPort) error {
 		} else if !errors.Is(sent.failure, context.DeadlineExceeded) {
 			failure = silence(sent.failure.Error())
 		}
-		if !wait.Sleep(ctx, scoutPause) {
+		if !wait.Sleep(ctx, pause) {
 			return failure
 		}
 	}

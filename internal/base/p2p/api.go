@@ -101,6 +101,10 @@ type Links interface {
 	Knows(peer ID, tag byte) bool
 	// WaitingDials counts the dials that are due and wait for our processor, and all that wait with no failure before them.
 	WaitingDials() (due, untried int)
+	// Busy reports whether dials have lately had to wait for a processor.
+	Busy() bool
+	// ReportsTwin reports whether the Stats have any SelfTwinReporters, and as a rule costs nothing.
+	ReportsTwin() bool
 	// Need says that a peer's link is needed at a time. If it has none, it is dialled well before, and ahead of the others.
 	Need(peer ID, at time.Time)
 	Stats() Stats

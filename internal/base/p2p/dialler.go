@@ -287,6 +287,13 @@ func (d *dialler) end(t *ticket, how outcome) {
 	}
 }
 
+func (n *network) Busy() bool {
+	d := n.dialler
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.now() < d.pace.busyUntil
+}
+
 func (n *network) WaitingDials() (due, untried int) {
 	d := n.dialler
 	d.mu.Lock()

@@ -30,9 +30,14 @@ func (p *peer) reviewTwins() {
 	}
 }
 
+func (n *network) ReportsTwin() bool {
+	return n.heardOfTwin.Load() && len(n.Stats().SelfTwinReporters) > 0
+}
+
 // noteTwinReport records what the peer says about our own identity.
 func (l *link) noteTwinReport(reported bool) {
 	if reported && !l.reportsTwin {
+		l.peer.network.heardOfTwin.Store(true)
 		l.peer.network.warnings.warn(l.peer.network.log,
 			"A PEER SAYS THAT A SECOND PROCESS HOLDS OUR IDENTITY: one peer may be lying, "+
 				"but if the status lists several, find the other process and stop it now", "reporter", l.peer.ID)

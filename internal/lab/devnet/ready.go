@@ -16,8 +16,8 @@ import (
 const (
 	requestTimeout   = 5 * time.Second
 	progressInterval = 3 * time.Second
-	// pollPerLink spares the operators: a status names each link that is lacking.
-	pollPerLink = 10 * time.Microsecond
+	// A count of the links is followed by a pause of so many times its length: a status goes through all of an operator's peers.
+	restPerCount = 4
 	// A run need not wait for every link: operators dial those first that their duties need. But the links that are left
 	// come up during the measured slots, so a host waits while they come quickly: a tenth of them in linkPatience.
 	linkPatience = 20 * time.Second
@@ -44,11 +44,15 @@ func (h *host) runWhenAllUp(ctx context.Context) error {
 func (h *host) awaitStart(ctx context.Context) (time.Time, error) {
 	client := chain.NewClient(h.setup.Chain)
 	linked := make([]int, h.Operators.Last+1)
-	var best linkCount
+	var count, best linkCount
+	var countAt time.Time
 	var patience patience
 	moved, shown := time.Now(), time.Now()
 	for {
-		count := h.countLinks(ctx, linked)
+		if began := time.Now(); !began.Before(countAt) {
+			count = h.countLinks(ctx, linked)
+			countAt = time.Now().Add(min(restPerCount*time.Since(began), linkPatience/2))
+		}
 		if count.up > best.up || count.up == best.up && count.lacking < best.lacking {
 			best, moved = count, time.Now()
 		}
@@ -68,7 +72,7 @@ func (h *host) awaitStart(ctx context.Context) (time.Time, error) {
 			say(h.Out, "Waiting: %s", state)
 			shown = time.Now()
 		}
-		if err := machine.SleepUntil(ctx, time.Now().Add(pollInterval+time.Duration(count.lacking)*pollPerLink)); err != nil {
+		if err := machine.SleepUntil(ctx, time.Now().Add(pollInterval)); err != nil {
 			return zero, err
 		}
 	}

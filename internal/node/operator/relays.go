@@ -42,6 +42,7 @@ func (o *operator) openForwarders() (io.Closer, error) {
 		Timeout: o.config.linkTimeout(),
 		Peers:   len(contents.Peers),
 		Linking: o.isLinking,
+		Busy:    func() bool { return o.opened.Load() && o.links.Busy() },
 		Notes:   o.addresses,
 		Log:     o.log.Logger,
 		Admits:  func(key forwarder.Key) bool { return o.logs.Lists(key) || o.logs.Admits(key) },
