@@ -172,6 +172,17 @@ func (d *dialler) needsOf(peer ID) []need {
 	return needs
 }
 
+// dueBetween returns when a duty makes a peer's dial due, but no time outside these two.
+func (d *dialler) dueBetween(peer ID, earliest, latest time.Time) time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	at := latest.Sub(d.opened)
+	for _, n := range d.needsOf(peer) {
+		at = min(at, n.dueAt)
+	}
+	return d.opened.Add(max(at, earliest.Sub(d.opened)))
+}
+
 func (n *network) Need(peer ID, at time.Time) {
 	if n.peers()[peer] != nil {
 		n.dialler.need(peer, at.Sub(n.dialler.opened))

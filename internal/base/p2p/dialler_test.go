@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/lab/memnet"
 )
 
 func TestAmongThousandsOfSilentPeersEachThatIsNeededIsLinkedInTime(t *testing.T) {
@@ -233,4 +235,41 @@ func TestADueDialAwaitsARushOnlyIfItKeepsItsLead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOverloadedPeerAmongManyIsCalledSeldomUnlessADutyNeedsIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const peers, needed = 2 * crowdOfCallers, 2
+		c := newCrowd(t)
+		var hosts []*memnet.Host
+		for id := ID(2); id < peers+2; id++ { // each takes connections, and says nothing
+			hosts = append(hosts, c.world.Host(addressOf(id)))
+			must(hosts[id-2].Listen(":9000"))
+			c.list = append(c.list, listed(id, addressOf(id).String()+":9000"))
+		}
+		for _, p := range c.list[1:] {
+			c.list[p.ID-2].Passive = true // so that only one is dialled
+		}
+		must(0, c.SetPeers(c.list))
+		callsIn := func(d time.Duration) int64 {
+			before := c.host.calls.Load()
+			time.Sleep(d)
+			return c.host.calls.Load() - before
+		}
+		if calls := callsIn(10 * time.Minute); calls > 12 {
+			t.Errorf("it was called %d times in ten minutes", calls)
+		}
+		for range 10 {
+			c.Send(needed, []byte("vote"))
+			if calls := callsIn(2 * handshakeTime); calls == 0 {
+				t.Error("a vote has brought no call")
+			}
+		}
+		must(0, c.Close())
+		for _, host := range hosts {
+			host.Close()
+		}
+		time.Sleep(time.Minute)
+	})
 }

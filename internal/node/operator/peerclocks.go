@@ -1,10 +1,14 @@
 package operator
 
 import (
+	"context"
 	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/node/keeper"
@@ -65,12 +69,12 @@ func isStaleClock(frame []byte, now func() time.Time) bool {
 func (o *operator) checkStart(start recovery.Start) {
 	o.starts.Check(start)
 	go func() { // the list of peers may be locked
-		now, _ := o.clockSetting()
-		for peer := range o.shareDB.Contents().Peers {
+		wait.Spread(context.Background(), slices.Collect(maps.Keys(o.shareDB.Contents().Peers)), func(peer cluster.OperatorID) {
+			now, _ := o.clockSetting()
 			if told, known := o.toldClocks.Load(peer); !known || !now.isLike(told.(setting)) {
 				o.tellClock(peer)
 			}
-		}
+		})
 	}()
 }
 
