@@ -5,6 +5,7 @@
 #   bench/machines.sh SCENARIO [HOSTS]    4 hosts unless given
 #
 # MBIT (default 20) and HUB_MBIT (100) are the tunnels' rates, each way. OUT (default runs/machines) is emptied first.
+# KEYS=dkg has the operators make the keys.
 set -euo pipefail
 [[ ${INSIDE:-} ]] || INSIDE=1 exec unshare --net "$0" "$@"
 root=$(dirname "$0")/..
@@ -38,10 +39,11 @@ on $hub "$devnet" path --listen :8998 --for 15s &
 sleep 1
 on "${machines[0]}" "$devnet" path $hub:8998 --most 64
 
-"$devnet" prepare "$scenario" --out "$out/run" --chain $hub:8997 --spread "$(IFS=, && echo "${machines[*]}")" --no-partials --seed "${SEED:-1}"
+"$devnet" prepare "$scenario" --out "$out/run" --chain $hub:8997 --spread "$(IFS=, && echo "${machines[*]}")" --no-partials --seed "${SEED:-1}" \
+	--keys "${KEYS:-dealer}"
 on $hub "$devnet" depot "$out/run" --listen :8999 >"$out/depot.log" &
 parts=($!)
-on $hub "$devnet" chain "$out/run" >"$out/chain.log" &
+{ [[ ${KEYS:-} != dkg ]] || on $hub "$devnet" keys "$out/run" && on $hub "$devnet" chain "$out/run"; } >"$out/chain.log" &
 parts+=($!)
 until [[ -s $out/depot.log ]]; do kill -0 "${parts[0]}" && sleep 0.1 || exit 2; done
 for machine in "${machines[@]}"; do

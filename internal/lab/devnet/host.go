@@ -60,6 +60,7 @@ func Host(ctx context.Context, cfg HostConfig) error {
 	if err := cfg.Operators.within(s.Plan); err != nil {
 		return err
 	}
+	cache := newLogCache(s.Chain)
 	if s.DKG {
 		if s.Plan.HasIzar() {
 			return errors.New("on several machines, a scenario with izar_epoch needs a dealer: prepare it with --keys dealer")
@@ -67,10 +68,20 @@ func Host(ctx context.Context, cfg HostConfig) error {
 		if cfg.Depot == "" {
 			return errors.New("a DKG on several machines needs a depot: run `devnet depot`, and name it with --depot")
 		}
-		cfg.whenAllUp = func(ctx context.Context, _ *host) error { return cfg.awaitKeys(ctx, s) }
+		cfg.whenAllUp = func(ctx context.Context, _ *host) error {
+			defer cache.end()
+			return cfg.awaitKeys(ctx, s)
+		}
 	}
 	if err := install(ctx, cfg, s); err != nil {
 		return err
+	}
+	if s.sharesVerdicts() {
+		serving, stop := context.WithCancel(ctx)
+		defer stop()
+		if err := cfg.serveLogCache(serving, cache); err != nil {
+			return err
+		}
 	}
 	group, err := machine.NewGroup()
 	if err != nil {
