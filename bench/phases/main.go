@@ -40,7 +40,7 @@ func run(ctx context.Context, args []string) error {
 		return write(args[1], machines)
 	case len(args) != 1:
 		return errors.New("usage: phases FOLDER, for the --out of a run that has yet to begin its slots; " +
-			"phases host SCENARIO CHAIN DATA RECORD; or phases merge FOLDER RECORD...")
+			"phases host SCENARIO CHAIN DATA RECORD; or phases merge FOLDER RECORD..., after the audit")
 	}
 	cluster, err := await(record.ClusterFile, args[0])
 	if err != nil {
