@@ -31,6 +31,7 @@ var (
 	slots      = flag.Int("slots", 512, "of each run of gloas and izar; the default is two periods of a leanXMSS key")
 	share      = flag.Float64("fault-share", 0.03, "of each operator's time, in gloas and izar; more finds the causes of losses sooner")
 	only       = flag.String("only", "", "leave out the runs whose names lack this text")
+	with       = flag.String("with", "{}", "scenario keys that replace those of each run, as a YAML mapping")
 	out        = flag.String("out", "runs/grey", "the folder for each run's scenario and result")
 	causeCount = flag.Int("causes", 12, "how many causes of losses to list")
 	playFile   = flag.String("play", "", "run only this scenario file, and write its result beside it")
@@ -95,6 +96,7 @@ func chooseTrials(names []string) (trials []trial, err error) {
 // run plays a trial in a process of its own, on one core.
 func (t trial) run(ctx context.Context) (p played, err error) {
 	file := filepath.Join(*out, t.name+".yaml")
+	t.keys = append(slices.Clip(t.keys), *with)
 	text, err := t.scenario()
 	if err := errors.Join(err, os.WriteFile(file, text, 0o644)); err != nil {
 		return p, err

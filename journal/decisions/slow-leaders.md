@@ -35,6 +35,7 @@ No liar can make an honest leader look slow. It can seem near, so that a member 
 
 - That nothing could be done, since "no member can see that its own uplink is the slow one". It need not: f + 1 others can, and it follows them.
 - That "twice as far as f others" was test enough. Among three slow members, each then passed over the other two alone.
+- That the dead are known as the slot begins. Under Izar they are not, so the slow member took a dead one for near, passed over both healthy leaders, and 16 of 24 blocks were lost. Only a member that has given a sign of life now counts as near.
 - That a turn of 2.25 hops fits the offers and the votes. A hop was half a round trip, and both came the slow way.
 
 ## Not tried

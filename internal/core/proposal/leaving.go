@@ -38,7 +38,7 @@ func (m *Machine) leaveReason() leaveReason {
 		return leaderLagging
 	case !progress.Proposed && !progress.Backed && (progress.Resigned || m.Lends && m.leads()):
 		return leaderHasNone
-	case !progress.Proposed && !progress.Backed && m.hasSlowLeader(phase.Round):
+	case !progress.Proposed && !progress.Backed && m.hasSlowLeader():
 		return leaderIsSlow
 	case m.tooFewRemain():
 		return noQuorumLeft

@@ -41,8 +41,7 @@ func (m *Machine) firstLeaders(rounds int) (leaders instance.Places) {
 // It also wants a quorum's shortfalls, ours among them. A member that declares none waits for the last call,
 // and follows only the votes of f+1 others.
 func (m *Machine) waitIsVain() bool {
-	alive := m.heardInSlot() | m.timer.heardEarly
-	hopeful := m.firstLeaders(m.Voters.F()+1) & alive &^ m.short
+	hopeful := m.firstLeaders(m.Voters.F()+1) & m.alive() &^ m.short
 	return m.fellShort() && hopeful == 0 && m.short.Size() >= m.Voters.Quorum()
 }
 

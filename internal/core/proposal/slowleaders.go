@@ -3,6 +3,7 @@ package proposal
 import (
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/instance"
 	"github.com/splitkey/splitkey/internal/core/qbft"
 )
 
@@ -17,6 +18,9 @@ func (m *Machine) slowTrip() time.Duration {
 	return max(500*time.Millisecond, m.Pace.Due.Sub(m.Pace.Opens)/6)
 }
 
+// alive returns the members that have given a sign of life for this proposal. A dead one's last round trip may be short.
+func (m *Machine) alive() instance.Places { return m.heardInSlot() | m.timer.heardEarly }
+
 // isSlow reports whether a member's round trip is that long, while f others who are alive are within half of that.
 func (m *Machine) isSlow(place int) bool {
 	if m.MeasuredTrip(place) < m.slowTrip() || m.Dead.Has(place) {
@@ -24,26 +28,36 @@ func (m *Machine) isSlow(place int) bool {
 	}
 	near := 0
 	for other := range m.Committee.Members {
-		if trip := m.MeasuredTrip(other); trip > 0 && trip <= m.slowTrip()/2 && !m.Dead.Has(other) {
+		if trip := m.MeasuredTrip(other); trip > 0 && trip <= m.slowTrip()/2 && m.alive().Has(other) {
 			near++
 		}
 	}
 	return near >= max(m.Voters.F(), 1)
 }
 
-// hasSlowLeader reports whether a round is the first turn of such a member.
-func (m *Machine) hasSlowLeader(round qbft.Round) bool {
-	return int(round) <= len(m.Committee.Members) && m.isSlow(int(m.Voters.Leader(round)))
+// knowsTheNear reports whether each near member has had the time for a sign of life. Under Izar none comes before the slot.
+func (m *Machine) knowsTheNear() bool {
+	return m.timer.knowsTheDead || m.Awaited(m.Pace.Opens.Add(m.slowTrip()/2))
 }
 
-// nextRound returns the round that we ask for. Beside a slow member, one round change takes us past the dead leaders too.
+// hasSlowLeader reports whether the present round is the first turn of such a member.
+func (m *Machine) hasSlowLeader() bool {
+	return int(m.Round()) <= len(m.Committee.Members) && m.isSlow(int(m.Voters.Leader(m.Round()))) && m.knowsTheNear()
+}
+
+// nextRound returns the round that we ask for. Beside a slow member, one round change takes us past the silent leaders too.
 func (m *Machine) nextRound() qbft.Round {
-	hasSlow := false
+	var passed instance.Places
 	for place := range m.Committee.Members {
-		hasSlow = hasSlow || m.isSlow(place)
+		if m.isSlow(place) {
+			passed = passed.With(place)
+		}
+	}
+	if passed != 0 && m.knowsTheNear() {
+		passed |= ^m.alive()
 	}
 	round := m.Round() + 1
-	for hasSlow && (m.hasSlowLeader(round) || int(round) <= len(m.Committee.Members) && m.Dead.Has(int(m.Voters.Leader(round)))) {
+	for int(round) <= len(m.Committee.Members) && passed.Has(int(m.Voters.Leader(round))) {
 		round++
 	}
 	return round
