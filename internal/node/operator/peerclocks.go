@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/keeper"
 	"github.com/splitkey/splitkey/internal/node/startcheck"
 )
@@ -76,6 +77,16 @@ func (o *operator) checkStart(start recovery.Start) {
 			}
 		})
 	}()
+}
+
+// leisureAfter is startcheck.Config.Leisure. The plans on our disk last until the end of a start's epoch.
+func (o *operator) leisureAfter(start duty.Epoch) startcheck.Leisure {
+	chain, now := o.Chain(), o.Now()
+	if chain == nil || o.driver.State().Fenced > 0 {
+		return startcheck.Leisure{}
+	}
+	slot, _ := chain.SlotAt(now.Add(chain.SlotLength / 4)) // so that the answers have come when the slot begins
+	return startcheck.Leisure{Left: chain.Start(chain.FirstSlot(start+1)).Sub(now) - chain.SlotLength, InRush: now.Before(chain.Due(slot))}
 }
 
 // takeView makes up for a lost clock: a peer that has started asks until we have answered.

@@ -2,6 +2,7 @@ package startcheck
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/recovery"
@@ -19,10 +20,31 @@ func TestRepeatedStartsAskAtABoundedRateAndTheLastIsCleared(t *testing.T) {
 			w.pass(gatherTime)
 		}
 		asked := len(w.framesFrom(1, 2)) + len(w.framesFrom(1, 3)) + len(w.framesFrom(1, 4))
-		if most := len(members) + repeatBurst + seconds*repeatRate; asked > most {
+		if most := 2*len(members) + repeatBurst + seconds*repeatRate; asked > most {
 			w.Errorf("%d questions, want %d at most", asked, most)
 		}
 		w.pass(time.Second)
 		w.expectCleared(key.PublicKey, true)
+	})
+}
+
+func TestRepeatsKeepOutOfTheRushUnlessTheyAreInAHurry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peers = 500
+		r := newRepeats()
+		r.allow(peers, Leisure{})
+		time.Sleep(time.Minute)
+		for _, step := range []struct {
+			Leisure
+			want int
+		}{{Leisure{time.Minute, true}, 0}, {Leisure{time.Minute, false}, repeatBurst}, {Leisure{time.Second, true}, peers}, {Leisure{}, 0}} {
+			got := 0
+			for r.allow(peers, step.Leisure) {
+				got++
+			}
+			if got != step.want {
+				t.Errorf("with %+v, %d questions go, want %d", step.Leisure, got, step.want)
+			}
+		}
 	})
 }
