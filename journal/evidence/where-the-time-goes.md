@@ -95,3 +95,19 @@ ce4dede2 has the first form of ballots, detours, and [handed blocks](../decision
 | The simulated chain's CPU, s | 16.8, 16.1, 16.5 | 23.9, 21.7, 24.3 | 22.8, 22.9, 25.2 |
 
 **That was slower.** At this size two operators seldom share more than one committee in a slot, so one frame for each peer saves few frames. And the chain made up, parsed and hashed each handed block, and woke all 600 streams of events for it, on the cores that the operators were waiting for.
+
+## On a starved machine
+
+Three more pairs of 8 slots ran on a host that was badly contended for two of them. **Two runs of `1f346a4a` broke the promise of duties.** Nothing was slashable.
+
+| Seeds 9731 to 9733 | 3fefb753 | 1f346a4a | 1f346a4a, with late gossip |
+|---|---|---|---|
+| Stressed p99, ms | 587, 628, 966 | 608, **failed, failed** | 578, 618, 1,168 |
+| Stressed p50, ms | 355, 350, 588 | 359, failed, 605 | 380, 417, 535 |
+| CPU a duty, ms | 23.1, 21.3, 27.9 | 22.5, **186, 53** | 21.6, 22.7, 27.8 |
+| Eligible duties missed, of 9,730 | 0, 0, 0 | 0, **5,878, 1,028** | 0, 0, 0 |
+| The cores' wait for their host, s | 19, 2, 439 | 46, 1,052, 718, for both columns | |
+
+One repeat of each failed seed, with 6 slots on a calmer host, missed nothing: the p99 was 633 and 669 ms, against 817 and 684.
+With 640 busy loops for 14 s, in one pair, a duty took 34.9 ms of CPU against 24.1, the p99 was 2,057 ms against 1,363, and one duty was missed against none.
+[starvation](../decisions/starvation.md) has the causes, and the cure.
