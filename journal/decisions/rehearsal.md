@@ -38,6 +38,9 @@ With no key, it decoded a block, attestation data, an aggregate, the head, a con
 default recipient, a builder's closed port, and a proxy that held answers for 600 ms. With Gloas in that node's schedule, it
 said that the node lacks the fork, for want of three routes. That is right, and the schedule alone would have passed it.
 
+With the present rule of time, `devnet interop` was run twice at 8c60a86d, on a machine whose load average was 90 to 580. In the first, the real chain had no block by slot 4, and the run ended there.
+In the second the rehearsal passed, and named the wrong default recipient. That run still **failed**: 330 of 336 attestations and 119 of 124 blocks, with misses around slots 7 and 40. We suspect stalls of the machine, and did not trace them.
+
 ## Commands beside Grandine
 
 Grandine is optimistic while it executes each payload. An operator knows from the events that only that payload is in doubt,
