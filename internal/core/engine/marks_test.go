@@ -262,12 +262,22 @@ func TestMarksOnTwoBlocksOfOneSlotCostNoDutyBesideADeadMember(t *testing.T) {
 	twoBlocks(t, 7, 7)
 }
 
-// A mark is a promise that is kept in memory alone.
+// A mark is a promise that is kept in memory alone. The disk's record of the slot would keep the member silent too,
+// so it also comes back from a copy that lacks that record.
 func TestAMemberThatRestartsAfterItsMarkSaysNoMoreInThatSlot(t *testing.T) {
 	t.Parallel()
+	restartAfterAMark(t, false)
+	restartAfterAMark(t, true)
+}
+
+func restartAfterAMark(t *testing.T, fromCopy bool) {
 	const s = firstSlot + 2
 	n := newChainNetwork(t, 4)
 	n.runTo(s, -step)
+	disk := n.members[1].disk
+	if fromCopy {
+		disk = disk.Clone()
+	}
 	n.members[3].headless, n.members[4].headless = true, true
 	marked := false
 	n.tamper = func(from, to cluster.OperatorID, f wire.Frame) wire.Frame {
@@ -281,7 +291,7 @@ func TestAMemberThatRestartsAfterItsMarkSaysNoMoreInThatSlot(t *testing.T) {
 	if _, landed := n.landed[s]; landed || !marked {
 		t.Fatalf("before the restart, it has marked: %v; the vote has landed: %v", marked, landed)
 	}
-	n.start(1, n.members[1].disk)
+	n.start(1, disk)
 	n.tamper = func(from, _ cluster.OperatorID, f wire.Frame) wire.Frame {
 		if vote, votes := f.(*wire.Consensus); votes && from == 1 {
 			t.Errorf("it sent a message of the type %d", vote.Type)
