@@ -81,6 +81,7 @@ func keysCommand() *cobra.Command {
 		Short: "Several machines, after prepare --keys dkg and before chain: have the operators make their keys",
 		Long: `Has the operators make their keys, after prepare --keys dkg. Run it on the chain's machine, beside a depot and
 before the chain. It waits until every operator listens, and the hosts' --timeout must cover the whole DKG.
+If some keys fail, run it again.
 This pool never learns the genesis time, so it cannot change committees during the run.`,
 		Example: `  hub$   devnet depot run --listen :8999 &
   alpha$ devnet host run --operators 1-20 --data /mnt/data --record record --depot hub:8999 --timeout 30m

@@ -42,6 +42,9 @@ func addLabels(plan *scenario.Plan, keys *dealer.Keys, records map[cluster.Opera
 
 // planValidators stores the pool's plan. With joiners it takes the steps of `splitkey pool plan`, and times them.
 func planValidators(ctx context.Context, job Job, p *coordinator.Pool) error {
+	if p.State().Count() > 0 {
+		return nil // an earlier try has ordered them
+	}
 	if job.Plan.Joiners == 0 {
 		return p.Plan(plannedCommittees(job.Plan), planner.ValidatorOptions{})
 	}

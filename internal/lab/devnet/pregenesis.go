@@ -21,11 +21,14 @@ import (
 
 // createKeysBeforeGenesis is createKeys on the chain's machine, while no chain runs.
 func createKeysBeforeGenesis(ctx context.Context, job Job, chainAddress string, over sockets.Network) error {
+	early, err := ledgerOfPool(job.Dir) // an earlier try may have left records
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", sockets.ListenFor(chainAddress))
 	if err != nil {
 		return err
 	}
-	early := ledger.New(ledger.Config{})
 	mux := http.NewServeMux()
 	mux.Handle("POST /operators/{operator}", early.Node(ledger.Faultless))
 	mux.Handle("POST /operators/{operator}/{$}", early.Node(ledger.Faultless))
@@ -37,10 +40,15 @@ func createKeysBeforeGenesis(ctx context.Context, job Job, chainAddress string, 
 
 // ledgerOf returns the execution chain of a run at its genesis.
 func ledgerOf(dir string, s *setup) (*ledger.Ledger, error) {
-	first := ledger.New(ledger.Config{})
 	if !s.DKG {
-		return first, nil
+		return ledger.New(ledger.Config{}), nil
 	}
+	return ledgerOfPool(dir)
+}
+
+// ledgerOfPool returns a ledger that has not begun, with the records of a run's pool.
+func ledgerOfPool(dir string) (*ledger.Ledger, error) {
+	first := ledger.New(ledger.Config{})
 	f, err := folder.Open(context.Background(), filepath.Join(dir, poolDir), folder.Access{ReadOnly: true})
 	if err != nil {
 		return nil, err

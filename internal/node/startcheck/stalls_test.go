@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
@@ -45,6 +46,30 @@ func TestRepeatsKeepOutOfTheRushUnlessTheyAreInAHurry(t *testing.T) {
 			if got != step.want {
 				t.Errorf("with %+v, %d questions go, want %d", step.Leisure, got, step.want)
 			}
+		}
+	})
+}
+
+func TestAStartAsksManyStandingLinksInTurns(t *testing.T) {
+	const operators = 4 * wait.AtOnce
+	run(t, testpool.New(testpool.Definition(operators)), func(logs Logs) Logs { return logs }, func(w *world) {
+		vault := vaultOf(1)
+		for _, peer := range testpool.IDs(2, operators) {
+			vault.Peers[peer] = testpool.Record(peer)
+		}
+		w.vaults[1].Store(vault)
+		asked := func() (peers int) {
+			for peer := range vault.Peers {
+				peers += min(1, len(w.framesFrom(1, peer)))
+			}
+			return peers
+		}
+		w.checkers[1].Check(recovery.Start{Number: 1, Epoch: w.State.EpochAt(time.Now())})
+		if w.pass(slot / 100); asked() != wait.AtOnce {
+			w.Errorf("%d peers were asked at once", asked())
+		}
+		if w.pass(slot / 2); asked() != operators-1 {
+			w.Errorf("%d peers were asked in half a slot", asked())
 		}
 	})
 }

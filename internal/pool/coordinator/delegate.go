@@ -245,7 +245,7 @@ func (c *command) logExits(key manifest.Key, validators []*validator) error {
 	}
 	clear(c.silent)
 	c.ask(func(conns *calls.Conns) {
-		calls.AwaitReadings(c.ctx, conns, members, 0, c.FinalState().Records, c.slotLength())
+		calls.AwaitReadings(c.ctx, conns, members, 0, c.FinalState().Records, 0, c.slotLength())
 	})
 	return nil
 }

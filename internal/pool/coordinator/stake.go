@@ -68,7 +68,7 @@ func (p *Pool) topUp(
 	p.Progress("signing", 0, len(topUps.Orders))
 	clear(c.silent)
 	c.ask(func(conns *calls.Conns) {
-		calls.AwaitReadings(ctx, conns, topUps.Signers(), 0, p.FinalState().Records, c.slotLength())
+		calls.AwaitReadings(ctx, conns, topUps.Signers(), 0, p.FinalState().Records, 0, c.slotLength())
 		signed, outcome = topUps.Sign(conns)
 	})
 	if len(signed) == 0 {

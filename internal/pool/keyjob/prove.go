@@ -94,7 +94,9 @@ func (r *Runner) awaitReadings(ctx context.Context, conns *calls.Conns, jobs []*
 		}
 	}
 	ids := slices.DeleteFunc(slices.Collect(maps.Keys(parties)), func(id cluster.OperatorID) bool { return r.lagging[id] })
-	for _, id := range calls.AwaitReadings(ctx, conns, ids, r.Log.Head().Records, r.Log.Final().Records, r.slotLength()) {
+	justSent := r.Sender.Sent() - r.awaited
+	r.awaited += justSent
+	for _, id := range calls.AwaitReadings(ctx, conns, ids, r.Log.Head().Records, r.Log.Final().Records, justSent, r.slotLength()) {
 		r.lagging[id] = true
 	}
 }

@@ -69,6 +69,7 @@ type Runner struct {
 	Retire func([]*Job) error
 
 	done, total int
+	awaited     int        // of the command's records, those that the operators have had time for
 	latestFrom  duty.Epoch // the latest epoch for which we have seen a job handed over
 	jobs        []*Job     // the last of each validator
 	blamed      map[cluster.OperatorID]bool

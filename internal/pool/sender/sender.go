@@ -349,6 +349,9 @@ func (s *Sender) Export(ctx context.Context, expiry duty.Epoch, calls ...anchor.
 // HasSent reports whether the node may have got any of this command's records.
 func (s *Sender) HasSent() bool { return len(s.records) > 0 }
 
+// Sent counts the records of this command.
+func (s *Sender) Sent() int { return len(s.records) }
+
 // HasUnsettled reports whether a node may have a record of this command that is neither final nor void.
 func (s *Sender) HasUnsettled() bool {
 	return slices.ContainsFunc(s.open(), func(r *Record) bool {
