@@ -27,6 +27,9 @@ An operator's greeting says that its checks are firm. `pool import` refuses a fi
 
 **What is left.** A member can upgrade after that deal, so the deleted test's case can still arise. An outside tester ran it on real processes (retirement/import-that-v030-has-passed): one upgraded member saw the keys live, three on v0.3.0 passed them in a pause, and 2 of 2 signed, also after all had upgraded. The pool's status said that all was well. With those three on v0.3.1, none signed. So the bug is gone only because v0.3.0 is no longer supported beside this release.
 
+**Can this release cure that?** Read again, and not run. It can still slash, if the owner's old client resumes and three members ran v0.3.0 through the check. The first signatures are then made with no code of this release.
+After their upgrade, the fourth member's sighting would have to stop the key. But a member that was down during a check, and then sees its own committee vote, has the same sighting, and a liar can claim one. So that rule would let any one member stop each key that an earlier release has passed, and nothing was changed.
+
 **Cost.** Two optional fields in a verdict, and one each in the vault and the greeting. A first import waits until all but f members have upgraded. The automatic choice of members does not avoid those on v0.3.0. A dead member can stop a key that v0.3.0 has passed: [C1882](C1882.md).
 
 **Test.** `TestAMemberThatHasMissedACheckPutsASightingBeforeOldVerdicts`, `TestAPassThatV030HasStoredIsNotFirmAfterTheUpgrade`, `TestNoImportIsOrderedToMoreThanFOutdatedMembers`, `TestAnOpenImportIsNotDealtToMoreThanFOutdatedMembers`, `TestAnOperatorChangesNothingForAnEarlierPoolProgram`, `model/chainlog/hearsay.go`, and the mutants `import-passes-by-few-old-verdicts`, `import-stored-pass-is-firm` and `import-open-is-dealt-to-old-members`. The marked test is gone. It had three members' frames pass a key that only an old pool program can now deal to them.

@@ -12,6 +12,8 @@ A [memo](P1422.md) in the log would tell the runs apart, and break that promise.
 
 **The fix that closed it.** The fact cannot be known, so the command no longer claims it. Its result has a `novelty`, which is `first_in_this_store` or `repeat`, and its text names the other folder. `new` stays as a shorthand: without it, a script of v0.3.1 would send nothing. Two folders with their own stores can still each write the request.
 
+Read again later: no stake is lost, since a second sending pays the owner's own withdrawal address and never goes below 32 ETH. `new` is true there by its documented meaning. Once a request is sent, the command counts it against the balance, and does not call the next one a repeat: an owner may want the same amount twice.
+
 **Cost.** A field in the JSON.
 
 **Tests.** `TestScriptAWithdrawalAddressSendsWhatThePoolWrites` asks for both words. It replaces the marked test, which demanded what no folder can know.
