@@ -60,3 +60,6 @@ The logs of the second failure were kept. One member began a batch 0.62 to 0.65 
 **Fix.** The first waits of a burst are its shortest, so three times those is too little. With many keys due, a member now leads in an epoch's last slot only if it has measured no wait and has lost an epoch already. With eight slots or more in an epoch, `Margin` ruled that out before. With fewer, a large move may take an epoch longer.
 
 Afterwards the test passed 4 of 4 times, two at once on those cores. That is too few to prove the miss gone. `pool replace` took 28, 29, 52 and 64 s, against 26 to 32 s before. The two slow runs shared their cores with compiles, and their handovers were spread over five and seven epochs, against one to three. The keys sign meanwhile.
+
+One whole `make migration` followed, with its five fleets on three cores, at a load average of 100: four tests pass, and **one fails**. No `pool replace` missed a vote. `TestScriptAPoolOfTheSecondReleaseMigratesThroughKills` counts 4,732 of 4,734, and both are of the stopped key.
+That key voted in each epoch up to its stop, which began with epoch 1065. The starved `pool stop` wrote the history only after that, so it raised it to 1066, as it must for a stop that is past. The test takes the history's end for the pool's last epoch. So the owner would lose those two epochs, and the members missed nothing. The test was not changed, and not run again.
