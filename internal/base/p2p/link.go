@@ -52,6 +52,7 @@ type link struct {
 	alarmDue time.Time
 	silentAt time.Time // unless the latest ping is answered
 	acked    uint64    // see noteAcks
+	probing  bool      // the flow was down then
 	heardAt  time.Time
 	aliveAt  header // the peer's serial when we sent the latest ping that was answered
 

@@ -36,6 +36,7 @@ func (l *link) expectAnswer(now time.Time) {
 // watchRepair follows a datagram that is overdue. Mostly one end is only busy, and a ping would add to the work of both.
 func (l *link) watchRepair() {
 	patience, known := l.noteAcks()
+	l.probing = true
 	l.silentAt = time.Now().Add(2 * l.peer.network.timeout)
 	if known {
 		l.setAlarm(repairing, patience)
@@ -47,13 +48,16 @@ func (l *link) watchRepair() {
 // noteAcks notes how far the peer's machine has acknowledged the stream, and returns how long it may take to go on.
 func (l *link) noteAcks() (patience time.Duration, known bool) {
 	acks, known := sockets.AcksOf(l.socket.Conn)
-	l.acked = acks.Bytes
+	l.acked, l.probing = acks.Bytes, false
 	timeout := l.peer.network.timeout
 	return max(timeout/8, min(acks.RoundTrip*5/4+delayedAck, timeout/2)), known
 }
 
 // isStuck reports whether the peer's machine may have taken nothing since noteAcks. No stall of a process does that.
 func (l *link) isStuck() bool {
+	if l.probing && l.flow.Up() {
+		return false // the route is only lossy, as a crowded one is, and a detour would crowd it more
+	}
 	acks, known := sockets.AcksOf(l.socket.Conn)
 	return !known || acks.Owed && acks.Bytes == l.acked
 }

@@ -72,34 +72,58 @@ func TestSearchesDoNotCrowdACrowdedUplink(t *testing.T) {
 	})
 }
 
-// proxied is a host whose streams are acknowledged whatever becomes of them.
-type proxied struct{ sockets.Network }
+// fixedAcks is a host whose kernel always says the same of the streams that it has dialled.
+type fixedAcks struct {
+	*memnet.Host
+	acks sockets.Acks
+}
 
-type proxiedConn struct{ net.Conn }
+type fixedConn struct {
+	net.Conn
+	acks sockets.Acks
+}
 
-func (proxiedConn) Acks() sockets.Acks { return sockets.Acks{} }
+func (c fixedConn) Acks() sockets.Acks { return c.acks }
 
-func (p proxied) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := p.Network.Dial(ctx, address)
+func (h fixedAcks) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := h.Host.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return proxiedConn{conn}, nil
+	return fixedConn{conn, h.acks}, nil
+}
+
+// restartWith has operator 1 dial its peers again, on such a host.
+func (c *committee) restartWith(acks sockets.Acks) *node {
+	old := c.nodes[1]
+	must(0, old.Close())
+	fresh := &node{t: old.t, cfg: old.cfg, door: must(old.cfg.Sockets.Listen(":9000"))}
+	fresh.cfg.Sockets = fixedAcks{old.cfg.Sockets.(*memnet.Host), acks}
+	c.nodes[1] = fresh.run(old.cfg.Peers...)
+	time.Sleep(time.Minute)
+	return fresh
 }
 
 func TestARouteThatBreaksBehindAProxyFindsADetour(t *testing.T) {
 	t.Parallel()
 	inCommittee(t, 3, func(t *testing.T, c *committee) {
-		old := c.nodes[1]
-		must(0, old.Close())
-		fresh := &node{t: t, cfg: old.cfg, door: must(old.cfg.Sockets.Listen(":9000"))}
-		fresh.cfg.Sockets = proxied{old.cfg.Sockets}
-		c.nodes[1] = fresh.run(old.cfg.Peers...)
-		time.Sleep(time.Minute)
+		n := c.restartWith(sockets.Acks{})
 		c.part(1, 2, time.Hour)
-		fresh.Send(2, []byte("vote"))
-		if time.Sleep(realTimeout * 5 / 2); len(fresh.Stats().Relayed) != 1 {
-			t.Errorf("it has no detour: %+v", fresh.Stats())
+		n.Send(2, []byte("vote"))
+		if time.Sleep(realTimeout * 5 / 2); len(n.Stats().Relayed) != 1 {
+			t.Errorf("it has no detour: %+v", n.Stats())
+		}
+	})
+}
+
+func TestAPeerThatAnswersAProbeIsNotSoughtThoughItsStreamIsStuck(t *testing.T) {
+	t.Parallel()
+	inCommittee(t, 3, func(t *testing.T, c *committee) {
+		n, began := c.restartWith(sockets.Acks{Owed: true}), time.Now()
+		c.cut(1, 2, time.Millisecond)
+		n.Send(2, []byte("vote"))
+		if time.Sleep(realTimeout / 2); n.soughtSince(began) > 0 || !c.nodes[2].has("vote") {
+			t.Errorf("%d peers were sought, and the vote has come: %v", n.soughtSince(began), c.nodes[2].has("vote"))
 		}
 	})
 }
