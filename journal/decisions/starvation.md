@@ -50,7 +50,22 @@ The collapse also needs a stall of over a second, which counts as a start. `benc
 The third row was still worse than `3fefb753`. Besides its questions in the rush, it moved 60 to 181 MB in the last starved slot, against 19 to 34: a starved node looks late, and each of its operator's fellows was asked for the block.
 The two cures were not timed apart at full size.
 
-Both broken-route cases of [detours](detours.md) still land all 18 blocks and 288 attestations. The slowest block of one came at 1,680 ms, and at 1,579 before the change, on busy cores.
+Both broken-route cases of [detours](detours.md) still land all 18 blocks and 288 attestations. Their slowest came at 1,096 ms, with a build of 1,000.
+
+## A narrow uplink
+
+A rehearsal with narrow tunnels had moved twice the bytes. That has the same cause, and one more. Here 40 operators have 3,200 validators and uplinks of 0.5 Mbit/s, on lossy.yaml's continents with no other loss, for 8 slots with no proposals. Each figure is one run, and **every run broke the promise**: the uplink is too narrow for the duties.
+
+| Seed 9755, of 784 eligible duties; 9756, of 786 | Missed | Carried frames | Packets sent |
+|---|---|---|---|
+| `3fefb753` | 24; 46 | | 232,000; 262,000 |
+| `defaf691` | **561** | 384,000 | 723,000 |
+| With the kernel asked, and false alarms priced | 30, 29; 64 | 58,000, 66,000; 55,000 | 335,000, 356,000; 375,000 |
+| That, with one copy of each frame | 27 | 60,000 | 236,000 |
+| **The third row, and no search for a peer that answers a probe** | 19; 53 | 47,000; 58,000 | 310,000; 332,000 |
+
+The other cause is the copies, which `3fefb753` has too: a queue's losses double the datagrams. With one copy the median wait fell from 1,060 to 790 ms. We did not ship that. Only a longer round trip tells a queue's loss from a wire's, and a busy processor lengthens it too, so a lossy link would lose its copies in each rush.
+Some 25 needless detours still come up in such a run.
 
 ## Fewer acknowledgements
 
