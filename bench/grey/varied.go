@@ -17,7 +17,7 @@ func sizedFaults() (faults []sized) {
 		do, key string
 		sizes   []int
 	}{
-		{"slow", "delay_ms", []int{300, 650, 850, 1200}},
+		{"slow", "delay_ms", []int{300, 450, 650, 850, 1200}},
 		{"slow_node", "delay_ms", []int{400, 800, 1200}},
 		{"frozen_node", "freeze_ms", []int{1000, 2000, 3500}},
 		{"late_block", "lag_ms", []int{13000, 30000}},

@@ -22,17 +22,17 @@ func (m *Machine) slowTrip() time.Duration {
 func (m *Machine) alive() instance.Places { return m.heardInSlot() | m.timer.heardEarly }
 
 // isSlow reports whether a member's round trip is that long, while f others who are alive are within half of that.
+// The near members' round trips to it differ. So that none leaves alone, two thirds are enough once one of them has left.
 func (m *Machine) isSlow(place int) bool {
-	if m.MeasuredTrip(place) < m.slowTrip() || m.Dead.Has(place) {
-		return false
-	}
-	near := 0
+	near, least := 0, m.slowTrip()
 	for other := range m.Committee.Members {
 		if trip := m.MeasuredTrip(other); trip > 0 && trip <= m.slowTrip()/2 && m.alive().Has(other) {
-			near++
+			if near++; m.Consensus.Reached(qbft.Member(other)) > m.Round() {
+				least = m.slowTrip() * 2 / 3
+			}
 		}
 	}
-	return near >= max(m.Voters.F(), 1)
+	return near >= max(m.Voters.F(), 1) && m.MeasuredTrip(place) >= least && !m.Dead.Has(place)
 }
 
 // knowsTheNear reports whether each near member has had the time for a sign of life. Under Izar none comes before the slot.

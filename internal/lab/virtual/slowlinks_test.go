@@ -24,6 +24,7 @@ func TestEveryBlockLandsThatANearLeaderHasTimeFor(t *testing.T) {
 		"two of 1200 ms":                {4, fmt.Sprintf(slow, "1, 2", 1200), ""},
 		"three of 300 ms":               {4, fmt.Sprintf(slow, "1, 2, 3", 300), ""},
 		"three of seven, of 650 ms":     {7, fmt.Sprintf(slow, "1, 2, 3", 650), ""},
+		"two of 450 ms, which only one near member finds slow": {4, fmt.Sprintf(slow, "1, 2", 450), ""},
 		// No early reveal shows who is dead, and the slow member has last measured the dead one as near.
 		"under Izar, after a leader that dies":  {4, fmt.Sprintf(slow, "1", 850) + "," + fourthDies, "izar_epoch: 0, "},
 		"under Izar, before a leader that dies": {4, fmt.Sprintf(slow, "3", 850) + "," + fourthDies, "izar_epoch: 0, "},
