@@ -36,6 +36,7 @@ No liar can make an honest leader look slow. It can seem near, so that a member 
 - That nothing could be done, since "no member can see that its own uplink is the slow one". It need not: f + 1 others can, and it follows them.
 - That "twice as far as f others" was test enough. Among three slow members, each then passed over the other two alone.
 - That the dead are known as the slot begins. Under Izar they are not, so the slow member took a dead one for near, passed over both healthy leaders, and 16 of 24 blocks were lost. Only a member that has given a sign of life now counts as near.
+- That one limit would do. Two near members' trips to a leader lay on either side of it, one left alone, and two uplinks of 650 ms lost 1 block of 8 before Gloas. Two thirds of the limit are now enough once a near member has left.
 - That a turn of 2.25 hops fits the offers and the votes. A hop was half a round trip, and both came the slow way.
 
 ## Not tried
