@@ -26,6 +26,8 @@ Those catch four of five planted bugs: one certificate, three shares, a certific
 - The audit failed six runs on liveness. In five, the shared disk stood still for over a second in the first slots, and the misses that we traced lie there. In the sixth the pool owed every block and had missed them, so no start got a view. We ended two more such runs early, and v0.3.1's own devnet could not finish a third.
 - 8% to 30% of the possible duties were lost in the runs in which the pool owed half of the blocks. Most are the blocks of [M1160](../bugs/M1160.md): these draws restart members far more often than once in a period.
 
+In virtual time, `moves_test.go.txt` moved a seat while the keys had reserves, and pairs of operators lost their stores around the handover and after it. In 12 of 18 draws the leaver had no execution node. The audit found no misused leaf, and we did not count the reserves that signed.
+
 ## Claims
 
 | `claims.py` | Result |
