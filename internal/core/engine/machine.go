@@ -142,7 +142,11 @@ type (
 		Err error
 	}
 	// Sign asks the signer for partials.
-	Sign struct{ Requests []slashing.SignRequest }
+	Sign struct {
+		Requests []slashing.SignRequest
+		// Slack is how many more of the committee may fail before the duty does. A signer with a backlog takes the least first.
+		Slack int
+	}
 	// Submit hands a signature to the beacon node.
 	Submit struct{ duty.Signed }
 	// Subscribe tells the beacon node that a validator may aggregate, so that it gathers that committee's votes.

@@ -167,6 +167,17 @@ func (m *Machine) Requests() []slashing.SignRequest {
 	return requests
 }
 
+// Slack returns f, less the members that are suspects, or have sent nothing since the duty opened.
+func (m *Machine) Slack() int {
+	slack := m.Committee.F()
+	for place, id := range m.Committee.Members {
+		if meter := m.Meters[place]; meter != nil && (m.ID.Slot < m.desk.suspectUntil[id] || meter.SilentSince(m.Pace.Opens)) {
+			slack--
+		}
+	}
+	return slack
+}
+
 // PutOff keeps requests for the next call of Requests.
 func (m *Machine) PutOff(requests ...slashing.SignRequest) { m.early = append(m.early, requests...) }
 

@@ -182,6 +182,7 @@ func decodeRecords(data []byte) (_ *Contents, rest []byte, _ error) {
 	for _, history := range h.Histories {
 		c.Histories[history.Key] = history.Watermark
 	}
+	c.Validators.expectChanges(min(h.Validators, subjectsInPart))
 	for i := range h.Validators {
 		var e *entry
 		if e, data, err = entryFormat.DecodeFirst(data); err != nil {

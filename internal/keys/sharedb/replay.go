@@ -122,7 +122,11 @@ func (d *difference) complete(c *Contents, shares sharesByName, repeats *repeats
 	for i, key := range slices.SortedFunc(next.Validators.Keys, tbls.PublicKey.Compare) {
 		v := next.Validators.changed[key]
 		repeats.share(v)
-		if v.Generations, err = f.Validators[i].complete(v.Generations, c.Validators.Get(key).Generations, shares); err != nil {
+		var earlier []CertifiedShare
+		if len(f.Validators[i].Generations) > len(v.Generations) { // else it keeps none
+			earlier = c.Validators.Get(key).Generations
+		}
+		if v.Generations, err = f.Validators[i].complete(v.Generations, earlier, shares); err != nil {
 			return err
 		}
 	}
@@ -141,6 +145,7 @@ func (c *Contents) after(change *difference, table *builder) *Contents {
 	for _, key := range f.GoneValidators {
 		c.Validators.Delete(key)
 	}
+	c.Validators.expectChanges(len(next.Validators.changed))
 	for key, v := range next.Validators.changed {
 		if v != nil {
 			c.Validators.put(key, v)

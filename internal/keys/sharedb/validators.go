@@ -109,6 +109,13 @@ func (t *Validators) Delete(key tbls.PublicKey) {
 // Clear deletes all validators.
 func (t *Validators) Clear() { *t = Validators{} }
 
+// expectChanges spares the map of changes its growth.
+func (t *Validators) expectChanges(count int) {
+	if t.changed == nil && count > 0 {
+		t.changed = make(map[tbls.PublicKey]*ValidatorShares, count)
+	}
+}
+
 func (t *Validators) note(key tbls.PublicKey, v *ValidatorShares) {
 	if t.changed == nil {
 		t.changed = map[tbls.PublicKey]*ValidatorShares{}

@@ -172,7 +172,7 @@ func (d *Driver) perform(action engine.Action) {
 	case engine.Sign:
 		for one := range slices.Chunk(a.Requests, 1) {
 			d.noteAgreement(one[0].Duty.Kind)
-			d.writes.pushAs(priorityOf(one[0].Duty, false), write{requests: one})
+			d.writes.pushAs(priorityOfPartial(one[0].Duty, a.Slack), write{requests: one})
 		}
 	case signing.Combine:
 		d.combines.pushAs(priorityOfCombine(a), a)

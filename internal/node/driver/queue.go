@@ -20,6 +20,7 @@ const (
 	forBlock priority = iota // a block is worth thousands of attestations
 	onlyOurs                 // no other member is likely to do it
 	ordinary
+	wellCovered // the others can do without it, even if one of them fails
 	priorities
 )
 

@@ -73,6 +73,15 @@ func priorityOf(d duty.Duty, alone bool) priority {
 	return ordinary
 }
 
+// priorityOfPartial lets a large operator sign first what would else wait for it. Beside a liar, that is half of its duties.
+func priorityOfPartial(d duty.Duty, slack int) priority {
+	p := priorityOf(d, slack <= 0)
+	if p == ordinary && slack > 1 {
+		return wellCovered
+	}
+	return p
+}
+
 func priorityOfCombine(job signing.Combine) priority {
 	if job.Trial {
 		return forBlock // it spares the slot's other duties their pairings

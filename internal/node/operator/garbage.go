@@ -53,7 +53,7 @@ func collectorIsSetByHand() bool { return os.Getenv("GOGC") != "" || os.Getenv("
 var collectOnlyWhenFull = sync.OnceFunc(func() {
 	if !collectorIsSetByHand() {
 		if live, _ := heapSizes(); live > 2*ampleHeap {
-			startLimit.Store(int64(live) * 7 / 4)
+			startLimit.Store(2 * int64(live))
 		} else {
 			debug.FreeOSMemory() // of the opening of the vault. A large operator is about to fill that again
 		}
