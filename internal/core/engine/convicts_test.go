@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -108,5 +109,25 @@ func TestOnePairingServesAllOfASlotsEarlySelections(t *testing.T) {
 	c.run(1)
 	if pairings := c.run(1); pairings > 7 {
 		t.Errorf("seven members made %d pairings", pairings)
+	}
+}
+
+func TestASuspectTakesOneOfItsCommitteesSlack(t *testing.T) {
+	t.Parallel()
+	c := newCrowded(t, 7)
+	last := map[cluster.OperatorID]int{}
+	c.intercept = func(m *member, action engine.Action) bool {
+		if sign, signs := action.(engine.Sign); signs && sign.Requests[0].Duty.Kind == duty.KindAttestation {
+			last[m.Self] = sign.Slack
+		}
+		return false
+	}
+	most := func() int { return slices.Max(slices.Collect(maps.Values(last))) }
+	c.run(1)
+	sound := most()
+	c.run(1)
+	collectors := c.collectors(slices.Max(slices.Collect(maps.Keys(c.submitters))))
+	if suspecting := last[collectors[0]]; suspecting >= sound {
+		t.Errorf("a collector's slack is %d beside a suspect, and was %d", suspecting, sound)
 	}
 }

@@ -20,7 +20,7 @@ type Desk struct {
 
 	suspectUntil  map[cluster.OperatorID]duty.Slot // a peer that sent a bad partial has its partials used last until then
 	standings     map[cluster.OperatorID]standing  // in the present slot
-	registrations map[duty.ValidatorIndex]keptRegistration
+	registrations duty.ByIndex[keptRegistration]
 	firstBorn     time.Time // of the slot's far votes that are decided, or zero
 	prepared      prepared
 	whole         wholeSets
@@ -32,7 +32,7 @@ type Desk struct {
 func NewDesk(step *instance.Stepper, guard *slashing.Guard, keys slashing.LeafKeys) *Desk {
 	return &Desk{
 		step: step, guard: guard, keys: keys, standings: map[cluster.OperatorID]standing{},
-		suspectUntil: map[cluster.OperatorID]duty.Slot{}, registrations: map[duty.ValidatorIndex]keptRegistration{},
+		suspectUntil: map[cluster.OperatorID]duty.Slot{},
 	}
 }
 
@@ -40,7 +40,7 @@ func NewDesk(step *instance.Stepper, guard *slashing.Guard, keys slashing.LeafKe
 func (d *Desk) Reseat(c *cluster.Cluster, isPeer func(cluster.OperatorID) bool) {
 	d.cluster = c
 	maps.DeleteFunc(d.suspectUntil, func(id cluster.OperatorID, _ duty.Slot) bool { return !isPeer(id) })
-	maps.DeleteFunc(d.registrations, func(v duty.ValidatorIndex, _ keptRegistration) bool { return len(c.Generations(v)) == 0 })
+	d.registrations.DeleteFunc(func(v duty.ValidatorIndex, _ keptRegistration) bool { return len(c.Generations(v)) == 0 })
 }
 
 // BeginSlot forgets the signings of the slot before.

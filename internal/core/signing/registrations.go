@@ -19,7 +19,7 @@ type keptRegistration struct {
 
 func (m *Machine) keepRegistration(set *partialSet) {
 	if m.ID.Kind == duty.KindRegistration {
-		m.desk.registrations[set.duty.Validator] = keptRegistration{set.message.Root(), *set.signature}
+		m.desk.registrations.Set(set.duty.Validator, keptRegistration{set.message.Root(), *set.signature})
 	}
 }
 
@@ -28,7 +28,7 @@ func (m *Machine) reuseRegistration(set *partialSet) {
 	if m.ID.Kind != duty.KindRegistration {
 		return
 	}
-	kept, found := m.desk.registrations[set.duty.Validator]
+	kept, found := m.desk.registrations.Get(set.duty.Validator)
 	if !found || kept.root != set.message.Root() {
 		return
 	}

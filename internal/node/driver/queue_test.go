@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // heldWork is a platform on which work begins only when the test says so.
@@ -79,5 +81,18 @@ func TestAQueueThatYieldsStillWorksForABlock(t *testing.T) {
 	platform.work[1]()
 	if !slices.Equal(done, []int{2, 1}) {
 		t.Errorf("the workers did %v", done)
+	}
+}
+
+func TestASignerWithABacklogBeginsWithTheLeastSlack(t *testing.T) {
+	var order []int
+	platform := new(heldWork)
+	q := newQueue(platform, wholeQueue, func(batch []int) func() { return func() { order = batch } })
+	for _, slack := range []int{2, 1, 0} {
+		q.pushAs(priorityOfPartial(duty.Duty{Kind: duty.KindAttestation}, slack), slack)
+	}
+	q.pushAs(priorityOfPartial(duty.Duty{Kind: duty.KindProposal}, 3), 3)
+	if platform.work[0](); !slices.Equal(order, []int{3, 0, 1, 2}) {
+		t.Errorf("the block has a slack of 3, and the order is %v", order)
 	}
 }
