@@ -1,6 +1,6 @@
 # Dense operators in uneven committees, under Gloas with every duty on. The short epoch lets a DKG make the keys in time.
 name: dense-all-duties
-validators: 3000
+validators: 1600
 operators: 13
 operator_skew: 1.1
 committees: 120
