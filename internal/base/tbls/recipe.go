@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -140,13 +141,16 @@ func sparseDigits(n int64) (digits []int64) {
 	return digits
 }
 
-// workbenches are too large for a stack, and for each call's garbage.
-var workbenches = sync.Pool{New: func() any { return new(C.workbench) }}
+// spareWorkbench is kept for good. It has 340 KB, which a sync.Pool would take for each thread, and again after a collection.
+var spareWorkbench atomic.Pointer[C.workbench]
 
 // follow gives sets of one shape their signatures.
 func (s shape) follow(sets []*Reconciliation) {
-	r, k := s.recipe(), workbenches.Get().(*C.workbench)
-	defer workbenches.Put(k)
+	r, k := s.recipe(), spareWorkbench.Swap(nil)
+	if k == nil {
+		k = new(C.workbench)
+	}
+	defer spareWorkbench.Store(k)
 	for some := range slices.Chunk(sets, C.BATCH) {
 		for i, set := range some {
 			for p := range set.Partials {

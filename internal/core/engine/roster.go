@@ -116,6 +116,11 @@ func (r *roster) agenda(s duty.Slot, wanted func(duty.Kind) bool) iter.Seq[duty.
 	}
 }
 
+// isFree reports whether a slot's agenda is surely empty. To go through one takes some twenty allocations, even then.
+func (r *roster) isFree(s duty.Slot) bool {
+	return !r.hasAttesters(s) && !r.hasAttesters(s+duty.SelectionLead) && len(r.others[s])+len(r.others[s+1])+len(r.preparations(s)) == 0
+}
+
 // anyRegisters reports whether one of a slot's attesters has a policy with builders.
 func (r *roster) anyRegisters(s duty.Slot) bool {
 	registers, known := r.registering[s]

@@ -21,6 +21,21 @@ func (s *slot) schedule() {
 	for _, t := range s.tasks {
 		t.Duties = make([]duty.Duty, 0, len(t.Duties))
 	}
+	if !s.roster.isFree(s.number) {
+		s.assignAgenda()
+	}
+	s.step.Busy = len(s.tasks) > mostGathered
+	s.step.Load = 0
+	for _, t := range s.tasks {
+		s.step.Load += len(t.Duties)
+		t.rules.reschedule()
+	}
+	s.subscribeLate()
+	s.advanceAll()
+}
+
+// assignAgenda gives each open duty to its task, and sets the milestones of all.
+func (s *slot) assignAgenda() {
 	// Of a kind that is not open, one duty is enough to set its milestone.
 	var dealtWith [1 << 8]bool // by kind
 	mayOpen := s.gate.may(toOpenTask)
@@ -40,14 +55,6 @@ func (s *slot) schedule() {
 		}
 		dealtWith[d.Kind] = d.Kind != duty.KindSyncMessage && !lending.Serves(d.Kind)
 	}
-	s.step.Busy = len(s.tasks) > mostGathered
-	s.step.Load = 0
-	for _, t := range s.tasks {
-		s.step.Load += len(t.Duties)
-		t.rules.reschedule()
-	}
-	s.subscribeLate()
-	s.advanceAll()
 }
 
 // addMilestone has schedule run again at a moment, if that moment is still to come.

@@ -57,35 +57,42 @@ func (e *Engine) settle(until time.Time) {
 	last, _ := e.Chain.SlotAt(until)
 	last = min(last, e.slot.number)
 	for s := max(first, last-min(known, last)); s <= last; s++ {
-		var isDue [1 << 8]bool // by kind
-		for i := range isDue {
-			if k := duty.Kind(i); k.Known() && k.Submitted() {
-				_, due := e.Chain.Window(k, s)
-				isDue[k] = due.After(e.settled) && !due.After(until)
-			}
-		}
-		if !slices.Contains(isDue[:], true) {
-			continue
-		}
-		if isDue[duty.KindAttestation] {
-			traces = slices.Grow(traces, len(e.roster.attesters[s].validators)+len(e.roster.others[s]))
-		}
-		for d := range e.roster.agenda(s, func(k duty.Kind) bool { return isDue[k] }) {
-			if _, sums := d.Kind.SumsUp(); sums {
-				if _, selected := e.slot.needed(d); !selected {
-					continue
-				}
-			}
-			if e.slot.owedNothing(d) {
-				continue
-			}
-			traces = append(traces, e.slot.dutyTrace(d))
+		if !e.roster.isFree(s) {
+			traces = e.appendTraces(traces, s, until)
 		}
 	}
 	e.settled = until
 	if len(traces) > 0 {
 		e.step.Do(Settled{traces})
 	}
+}
+
+// appendTraces adds those of a slot's duties that have fallen due since the last were settled.
+func (e *Engine) appendTraces(traces []DutyTrace, s duty.Slot, until time.Time) []DutyTrace {
+	var isDue [1 << 8]bool // by kind
+	for i := range isDue {
+		if k := duty.Kind(i); k.Known() && k.Submitted() {
+			_, due := e.Chain.Window(k, s)
+			isDue[k] = due.After(e.settled) && !due.After(until)
+		}
+	}
+	if !slices.Contains(isDue[:], true) {
+		return traces
+	}
+	if isDue[duty.KindAttestation] {
+		traces = slices.Grow(traces, len(e.roster.attesters[s].validators)+len(e.roster.others[s]))
+	}
+	for d := range e.roster.agenda(s, func(k duty.Kind) bool { return isDue[k] }) {
+		if _, sums := d.Kind.SumsUp(); sums {
+			if _, selected := e.slot.needed(d); !selected {
+				continue
+			}
+		}
+		if !e.slot.owedNothing(d) {
+			traces = append(traces, e.slot.dutyTrace(d))
+		}
+	}
+	return traces
 }
 
 func (s *slot) dutyTrace(d duty.Duty) DutyTrace {
