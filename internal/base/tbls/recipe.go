@@ -8,7 +8,6 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -141,16 +140,34 @@ func sparseDigits(n int64) (digits []int64) {
 	return digits
 }
 
-// spareWorkbench is kept for good. It has 340 KB, which a sync.Pool would take for each thread, and again after a collection.
-var spareWorkbench atomic.Pointer[C.workbench]
+// workbenches are kept for good, one for each caller at a time. Each has 340 KB, which a sync.Pool would take again after
+// a collection.
+var workbenches struct {
+	sync.Mutex
+	free []*C.workbench
+}
+
+func borrowWorkbench() *C.workbench {
+	workbenches.Lock()
+	defer workbenches.Unlock()
+	if len(workbenches.free) == 0 {
+		return new(C.workbench)
+	}
+	k := workbenches.free[len(workbenches.free)-1]
+	workbenches.free = workbenches.free[:len(workbenches.free)-1]
+	return k
+}
+
+func returnWorkbench(k *C.workbench) {
+	workbenches.Lock()
+	defer workbenches.Unlock()
+	workbenches.free = append(workbenches.free, k)
+}
 
 // follow gives sets of one shape their signatures.
 func (s shape) follow(sets []*Reconciliation) {
-	r, k := s.recipe(), spareWorkbench.Swap(nil)
-	if k == nil {
-		k = new(C.workbench)
-	}
-	defer spareWorkbench.Store(k)
+	r, k := s.recipe(), borrowWorkbench()
+	defer returnWorkbench(k)
 	for some := range slices.Chunk(sets, C.BATCH) {
 		for i, set := range some {
 			for p := range set.Partials {
