@@ -14,7 +14,7 @@ The chain cannot tell the runs apart, since the liar can keep the first signatur
 
 **What could narrow it.** A start that the keeper proves could keep its leaves, if the stamp covered their record. That would not help after a reboot, which is the test's case. It must be kept to absences of under two seconds, after which a copy may have run.
 
-**Cured: two members that were down together, and are back.** They regain [the reserves](../decisions/reserve-leaves.md). That was most of the loss.
+**Cured: two members that were down together, and are back.** They regain [the reserves](../decisions/reserve-leaves.md). A key has none in its first periods.
 
 **The argument has one gap, which was not built.** The two runs need a member that may sign at any moment. With a note of reach R on the disk, a reboot of under R slots keeps its leaves, also beside a dead member. Every start without such a note must then wait R − 1 slots, and a duty that is first named within R slots is lost. Proposers are known 32 to 63 slots ahead, so R is at most 32, and preferences, which are signed an epoch ahead, get none. No earlier release waits so, and the log would first have to shut those out.
 So a program *can* cure the marked test's restart of a second, at a price to every other start. No program can cure an absence that is longer than proposers are known ahead, or a lost disk.

@@ -30,6 +30,11 @@ No note covers a reserve. So it also serves a proposer that a reorg names under 
 `model/reserve` follows the member that regains and one honest witness through any number of starts, as this release or an earlier one, with notes, late frames, a handover and a straggler. It holds in 3,859,995 states, and each of 14 controls lets a process forget a use.
 The audit's `WrongLeaf` now refuses a reserve that was signed beside a silent member, and one that was regained after three absences at once.
 
+## What it gains by itself
+
+In virtual time, with the reserves and without. The short test has two pairs of members go down in turn, and lands 20 of the 20 duties that follow, against 13.
+`go run ./bench/grey --seed 102 --runs 2 --slots 224 --fault-share 0.2 --with '{slots_per_epoch: 8}' izar` lost 15 blocks of 448, against 16. That is little: its periods last only 64 slots. The run that lost 65 blocks lies within a key's first period, so no reserve would have helped it. A long run with Ethereum's periods was not made.
+
 ## What is left
 
 - A restart beside a member that stays dead, or lies.

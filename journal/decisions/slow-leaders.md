@@ -23,6 +23,8 @@ Blocks lost after the links turned slow, in virtual time, on seed 2, with a buil
 | | three of seven, 300 ms | 28 | 4 | 1 |
 
 Each loss that is left is in the first or second slot, before the trips were measured.
+After these changes, 15 of 189 runs earned less than plain clients. In 3 that was one such block, and in 3 [attestations](#what-it-costs). Six had three or four uplinks of four slow by 650 ms or more, and lost every block. The frozen nodes and the laggards are as before.
+On seed 100, 23 of the 95 runs with a slow link earned less: the same nine, and fourteen by one early block, one attestation or some fees. Under Izar, where the dead are known later, 1,200 ms after a dead leader still lost 4 blocks of 8.
 
 No liar can make an honest leader look slow. It can seem near, so that a member leaves a round alone. But that takes a leader who is over 500 ms away, and so a second fault.
 

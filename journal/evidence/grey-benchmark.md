@@ -35,7 +35,7 @@ With the key `cut` on real processes, the first case lost every duty before the 
     go run ./bench/grey gloas izar          # 37 minutes of one core; Izar's runs take 6 each
     go run ./bench/grey one-faulty far      # 10 minutes of one core
 
-A mixture has 24 operators with a skew of 0.5, 64 validators with a committee each, three continents, builders, a build of 1 s, and four runs of 512 slots. Under Izar all committees have four members. Seeds from 100 on have not been run, and are for a final report.
+A mixture has 24 operators with a skew of 0.5, 64 validators with a committee each, three continents, builders, a build of 1 s, and four runs of 512 slots. Under Izar all committees have four members. Seeds 100 and 101 were kept for the report below, and 102 has been used.
 
 For `3fefb753`, apply [the lab's patch](grey-benchmark-3fefb753.patch) to that commit, and copy `bench/grey` there. The patch changes no product code.
 
@@ -52,6 +52,38 @@ Seed 1, each operator in a fault for 3% of the time. Each cell is what the pool 
 
 **A wrong guess: that `3fefb753` would miss a quarter of the plain clients' loss.** It does not on this seed. No single fault costs a committee anything, and independent faults at 3% overlap in half a percent of a committee of four's time. So a run's loss is a handful of events, and one seed cannot tell two releases apart.
 A first draw left the share of time to chance. Two runs then had 4.3%, and lost 3 blocks of 1,024 under Gloas and 15 under Izar, against 31 and 33: one overlap of restarts decided the latter. The draw now takes the nearest of 100 to the share.
+
+### New seeds
+
+Each row was run once. `2a30b6e2` is this entry's change before a rebase; it has [slow leaders](../decisions/slow-leaders.md) and [reserves](../decisions/reserve-leaves.md). Each cell is the pool's loss, and the plain clients'.
+
+| | Seed | Blocks of 2,048 | Attestations of 4,096 | Income |
+|---|---|---|---|---|
+| Gloas, `3fefb753` | 100 | 2 and 40.8 | 4 and 43.3 | 0.16% and 1.98% |
+| | 101 | 5 and 29.5 | 4 and 34.8 | 0.19% and 1.60% |
+| Gloas, `2a30b6e2` | 100 | 0 and 40.8 | 3 and 43.3 | 0.10% and 1.98% |
+| | 101 | 0 and 29.5 | 2 and 34.8 | 0.07% and 1.59% |
+| Izar, `3fefb753` | 100 | 9 and 39.5 | 3 and 42.8 | 0.20% and 1.96% |
+| | 101 | 7 and 29.8 | 3 and 26.3 | 0.18% and 1.32% |
+| Izar, `2a30b6e2` | 100 | 5 and 39.5 | 3 and 42.8 | 0.16% and 1.96% |
+| | 101 | 0 and 29.8 | 0 and 26.3 | 0 and 1.31% |
+
+Both releases lose under a quarter of what plain clients do. `defaf691` lost the same on seed 100 as `2a30b6e2`, so the two changes gained nothing there. Every loss had two faults in one committee:
+
+| Lost | Cause |
+|---|---|
+| 1 block and 3 attestations | two members were dead at once |
+| 4 attestations | a member had rebooted across an epoch's start, beside a dead one: [M14](../bugs/M14.md) |
+| 1 attestation | a lagging node beside a dead member, in an epoch's third slot: [M2300](../bugs/M2300.md) |
+| 4 blocks under Izar, which plain clients would all have landed | two members had been down together in the keys' first period, which has no reserve: [M1160](../bugs/M1160.md) |
+
+| Seed 100: possible blocks that landed; within 2 s | `3fefb753` | `2a30b6e2` | Target |
+|---|---|---|---|
+| `one-faulty`, of 2,128 | 2,126; 2,035 | 2,128; 2,127 | 99.9%; 99% |
+| `far` with bids, of 280 | 280; 246 | 280; 237 | 99% land |
+| `far` self-built, of 280 | 268; 200 | 280; 253 | 99% land |
+
+One self-built block lost its payload's fees to a leader that withheld the envelope. Beside two members that take fees, no block earned less.
 
 ### Causes
 
