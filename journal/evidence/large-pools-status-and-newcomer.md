@@ -48,3 +48,41 @@ A record is now also cut into up to 32 parts, where it was 16, so that a large m
 | the hash to the curve in lanes too, which is most of what is left | it needs square roots and an isogeny of our own, and a wrong one splits the readers of a log. It should come with an attack on it |
 | taking the verdicts from f + 1 peers | a new rule of trust, which needs a model first. A newcomer has no committee, and so no f |
 | checking only the newcomer's own validators | a record counts whole or not at all, so the dependencies spread over the log |
+
+## The second try
+
+**All three targets are still missed.** These ran on four cores of an EPYC with IFMA, beside a load of 40 to 280. So the wall times say little. The builds took turns.
+
+| | defaf691 | Now |
+|---|---|---|
+| a newcomer, s | 101.6; 63.1 | 37.8 (profiled); 22.0; 28.6; 22.7; 27.2 |
+| its CPU, s | 164; 159 | 67; 61; 73; 64; 74 |
+| its peak, MiB | 281 | 291 |
+| the status, s | 10.9; 10.7; 6.9; 12.2; 10.9; 9.9 | 8.6; 16.6; 8.9; 15.6; 9.2; 7.6 |
+| its peak, MiB | 581 to 608 | 541 to 550 |
+
+### The newcomer
+
+| For each key, µs | blst | In lanes |
+|---|---|---|
+| the hash to the curve | 185 to 195 | 62 |
+| the key, and its group | 53 to 77 | 14 |
+
+By itself that took the pool's first fold from 190 s of CPU to 100, in one run each.
+The isogeny needs no table: Vélu's formulas give it from three small numbers. The square roots go by the norm, with two powers in the base field.
+A wrong result would split the readers of a log, so tests compare with blst: drawn messages, and keys with each flag, with x + p, and with a part of each small order. blst also writes each lifted key again, and that must give its bytes. **Nobody has attacked this code.**
+
+The fold also goes on while up to eight proofs are checked, as if they held. A step counts once its proof and all earlier ones are judged. After a bad proof the reader folds again from there, and guesses no further, so a thief of the hot key cannot multiply its work. That gain was not measured by itself.
+
+Of what is left, 54% are proofs and 21% the fold's one thread, of which a quarter is the node's JSON. At 61 s of CPU, four cores cannot do better than 15 s. The 1,563 mandates come first, and took 8 s with three cores idle. Without IFMA only the overlap helps.
+
+### The status
+
+A status in words now keeps no report of a validator with which nothing is amiss, which were 116 MB. That gains memory, and no time that we could measure.
+The peak should now be the answer with the rewards, on top of 110 MB of summaries, 60 of pages and 55 of accounts.
+
+| Way | Why it was not built |
+|---|---|
+| no second glance in a single look | a real operator says `Changed` to the first question of a connection, so only the benchmark's crowd would gain |
+| the rewards as a stream, for about 60 MB | the doppelganger check shares that request, with its retries for an optimistic node |
+| a JSON reader of our own, for a fifth of the CPU | Argon2, 2,000 handshakes and the census would still take over 3 s. That target needs `pool status` to ask a running `pool serve` |

@@ -1,0 +1,57 @@
+# tenfold.yaml on one machine, NAT, and the waves
+
+**2027-01-10**
+
+**Result:** Every possible duty landed in five runs of 667 operators. **Only one of three new seeds met all three targets.** NAT and a region's return cost the same duties as at 3fefb753. **No run of 600 operators has yet finished its waves.**
+
+## 667 operators
+
+The targets are 99.9% of the possible duties, a stressed p99 under 1,000 ms, and half of the slot after the restart. The first run had 32 cores with IFMA, and the others 32 without.
+
+| Commit, seed | Possible duties landed | Stressed p99, ms | The slot after the restart | CPU a duty, ms | Wait for the host, s | Exit |
+|---|---|---|---|---|---|---|
+| defaf691, 21 | all 57,621 | **1,041** | 75% | 34.3 | | 0 |
+| 0e2cf0d8, 9791 | all 57,613 | 874 | **42%** | 41.8 | 180 | 0 |
+| 9792 | all 57,372 | 927 | 91% | 41.3 | 44 | 0 |
+| 9793 | all 57,591 | **1,075** | **47%** | 42.7 | 102 | **1** |
+| 9794, `SLOTS=40 RESTART=29` | all 74,004 | 889 | 95% | 34.3 | 29 | 0 |
+
+- Seed 9793 failed the audit's rule on the record: the lab killed at least two operators 1.4 to 1.9 s after their time. We kept only its first three findings. Nothing was slashable.
+- The two slots after that first one, which [had been the slow tail](../decisions/dials-between-duties.md), now have a p99 of 654 to 932 ms, where they had 1,181 and 1,355. What is left over a second is the region's death and its return, with 953 to 1,345 ms. We did not trace those.
+- **The first slot is worse than in the short runs of that entry, and we do not know why.** Its shares rank just as the waits for the host do, and those were 2 to 4 s in the short runs. But the commits also differ, by the pacing of the start check's questions among much else.
+- In the first run, most operators that missed a duty of that slot said that too few peers had told their clocks, or that none was heard. Over 200 could not read the pool's log in time from the one simulated chain.
+
+## NAT, and a region's return
+
+`scenarios/bench/nat-returns.yaml`, each run on eight cores of an idle machine. Four seeds ran at once, and the commits took turns.
+
+| Duties landed, of 1,190 | 9774 | 9775 | 9776 | 9777 | 9778 | 9779 | 9780 | 9781 |
+|---|---|---|---|---|---|---|---|---|
+| 3fefb753 | 1,116 | 1,122 | 1,118 | 1,119 | 1,116 | 1,126 | 1,123 | 1,126 |
+| 0e2cf0d8 | 1,116 | 1,122 | 1,118 | 1,119 | 1,116 | 1,126 | 1,123 | 1,126 |
+
+Both missed attestations only while the region was down. The newer runs took a slot longer to begin, and 16 to 23% more of the machine's CPU, the lab's included.
+
+The earlier gap, of 1,098 against 1,100, is most likely a race. The region returns 1.2 s before a slot, and a start counts in that slot unless its process runs within some 200 ms.
+
+**On starved cores the newer build did worse.** These ran side by side on four cores, which much other work shared:
+
+| | 3fefb753 | Newer |
+|---|---|---|
+| 9751 to 9758, four runs at once, before [the cure for starvation](../decisions/starvation.md): possible duties | 33 to 92% | 8 to 52%, and less on each seed |
+| 9761, after it: duties | 1,044 | 1,023. The lab started its returning operators up to 280 ms late |
+| 9762: duties | 965 | 781. Its lab stood still eight times, and the other never |
+
+## The waves
+
+| Run | Outcome |
+|---|---|
+| 600 operators, 40,000 validators, 16 slots an epoch, from v0.3.1 to defaf691, beside a load of 300 to 700 | **Failed.** It missed attestations from slot 6 on, with a median of 1 to 3.6 s. No wave had ended by slot 39, where we stopped it. The DKG took 533 s |
+| 96 operators, 2,000 validators, on four shared cores | Four waves, but **8 of 20,013 duties missed**, and one partial reached a peer 1.9 s after the deadline. So it exited 1 |
+
+Those eight were of one slot, just after the third wave's restart. Each committee had one restarted member, and operator 60 or 76, which had stood still for over a second. So a wave leaves a committee of four no spare member.
+One operator of that wave then heard yes only two epochs later, and so held up the fourth.
+
+This form has 600 operators at twice storm's duties a second, and should fit into 13 minutes:
+
+    SLOT_MS=6000 SLOTS_PER_EPOCH=8 bench/upgrade.sh runs/upgrade 600 10000 OLD
