@@ -20,3 +20,5 @@ The whole run was at 8c60a86d, four scripts at a time, on a machine whose load a
 | `store-crash-says-no-such-batch` | shows | passes unchanged. It compares two errors, and by our reading both said that the database was still starting |
 
 [The patch](older-scripts.patch) has each change of a set-up. None changes what a script judges.
+
+`make migration` passed all five tests at 62d0de8d, on five cores and under a load of 100 to 200. Its run before, on three cores, had failed one with 4,732 of 4,734 duties: a starved `pool stop` was late, and the test counted the two epochs after the stop as owed. That test is unchanged.
