@@ -50,6 +50,13 @@ The collapse also needs a stall of over a second, which counts as a start. `benc
 The third row was still worse than `3fefb753`. Besides its questions in the rush, it moved 60 to 181 MB in the last starved slot, against 19 to 34: a starved node looks late, and each of its operator's fellows was asked for the block.
 The two cures were not timed apart at full size.
 
+The final form has the questions outside the rush, and asks one fellow for a block. `OPERATORS=200 VALIDATORS=7400 bench/starve.sh 50`, in turn on six cores of a busy machine:
+
+| Seeds 9757 to 9759 | Missed, of 1,631 | CPU a duty, ms |
+|---|---|---|
+| `3fefb753` | 34, 23, 33 | 30.8, 27.5, 25.2 |
+| `62d0de8d` | 30, 21, 26 | **34.3, 32.6**, 23.6 |
+
 Both broken-route cases of [detours](detours.md) still land all 18 blocks and 288 attestations. Their slowest came at 1,096 ms, with a build of 1,000.
 
 ## A narrow uplink
