@@ -63,10 +63,22 @@ func TestTheBudgetOfADuty(t *testing.T) {
 	var m meter
 	scenario := fmt.Sprintf("{validators: %d, operators: 8, proposal_share: 0, slots: 65}", validators)
 	virtual.Run(t, virtual.Options{Scenario: scenario, Before: m.attach}, func(n *virtual.Network) {
-		got := m.count(n, func() { n.RunTo(firstCounted + countedSlots) })
+		got := m.count(n, func() { runWithoutCollections(n) })
 		n.ExpectAllLanded(firstCounted, firstCounted+countedSlots)
 		got.per(validators).holdTo(n.T, "dutyBudget", dutyBudget)
 	})
+}
+
+// runWithoutCollections lets the counted slots pass. A collection empties each sync.Pool, and a busy machine has many more of
+// those: net/http's buffers alone then added 90 KiB to a duty.
+func runWithoutCollections(n *virtual.Network) {
+	defer runtime.GC() // after which the operators' package sets its limit again
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	for slot := range countedSlots {
+		debug.SetMemoryLimit(math.MaxInt64)
+		n.RunTo(float64(firstCounted + slot + 1))
+	}
 }
 
 // counts has each sort of work by its name.
