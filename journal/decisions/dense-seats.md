@@ -2,7 +2,7 @@
 
 **2027-01-10 · holds**
 
-**Result:** RESULT
+**Result:** At 500,000 seats the p99 fell from 1,976 to 1,477 ms, the peak from 1,291 to 977 MiB, and a restart takes 9.9 s. The targets of 1,000 ms and 512 MiB are **missed**. With every duty on, no gain was shown.
 
 ## The problem
 
@@ -69,7 +69,6 @@ The first three took a whale of 28,000 seats on four crowded cores from 85 to 41
 ## The order of signing
 
 With the large operator down, half of the duties landed, with a p99 of 628 ms. The others are those in which the liar has used up the committee's slack. So the signer takes those first, then committees with one member to spare, then the rest.
-ORDER
 
 ## Memory
 
@@ -104,9 +103,22 @@ Two maps of all keys are gone, three scans unpack no row, and the heap may doubl
 
 ## Measured
 
-MEASURED
+`bench/seat.sh`, on four cores with IFMA of a machine whose load was about 90. `3fefb753` and this change ran in turn. Every possible duty landed.
+
+| µs for a seat's duty | Seeds | `3fefb753` | Now | Ratio |
+|---|---|---|---|---|
+| ten fixed committees | 9811 to 9813 | 178, 170, 68 | 114, 60, 47 | 0.64, 0.35, 0.69 |
+| Gloas with every duty, a DKG's keys, 120 uneven committees | 9814 to 9816 | 481, 420, 633 | 567, 394, 468 | **1.18**, 0.94, 0.74 |
+
+The old program's own figure moves by more than two times, so these say little. Our compilers ran beside the first pairs. In the second row the p99 was 326, 147 and 198 ms, against 636, 444 and 312.
+
+**With every duty on, the attestation is the smaller part.** A profile there has 18% in pairings, 10% in single signatures and their hashing to the curve, and 10% in checking partials, mostly of sets that come alone.
+One attester in 31 aggregates, and that takes an instance of QBFT, a message of its own and a check of the sum. Every member collects each selection, from a frame for each committee. None of that was changed. An epoch's selections in one batch, and the registrations, were **not begun**.
+
+A run of that scenario with 3,000 validators, all 13 operators on two shared cores, **broke its promise**: every attestation landed, but only 105 of 197 aggregates. It needed 3.3 s of CPU in each slot. We did not run the old program there.
 
 ## Wrong guesses
 
 - That the engine's work for each committee was the whale's bottleneck. Without IFMA it was the signer, which is one goroutine.
+- That iterators cost nothing. An empty agenda took some twenty allocations, and an idle operator's budget was then within one drawn port test of failing.
 - That a frame's encoder could be pooled as it is. A test's malformed frame left an error in it, and later frames lost their lists. The round-trip test caught that.

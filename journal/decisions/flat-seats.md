@@ -1,6 +1,6 @@
 # Seats in a table of rows
 
-**Result:** an operator of 500,000 seats runs its engine 16 s after its start, on two cores, and has then taken 990 MiB. The targets of 10 s and 512 MiB are **missed**. So is half of the CPU in fixed committees. The p99 was not measured.
+**Result:** an operator of 500,000 seats runs its engine 16 s after its start, on two cores, and has then taken 990 MiB. The targets of 10 s and 512 MiB are **missed**. So is half of the CPU in fixed committees. The p99 was not measured. [dense-seats](dense-seats.md) goes on from here.
 
 **Problem.** `leviathan.yaml`'s operator took 60 s to start and 2,065 MiB. A profile of a fifth of it (93,888 seats, a dealer's keys) had 2,840 live bytes a seat: 1,180 in certificates, 340 in their map, 490 in the cluster and the signer's map, and 310 in the slashing store and guard.
 Its start took 13.2 s of CPU, of which 4.0 went on the vault's records.
