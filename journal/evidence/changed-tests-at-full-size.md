@@ -1,7 +1,7 @@
 # The tests that changed with the work at full size
 
-A model that wrote none of these changes read the difference in every test, scenario, judge and mutant from defaf691 to 0b18e8b4. It ran none of the old tests against the new code.
-**No scenario, limit or seed of a fault test has changed. Six checks are weaker, each with the rule or the code that it follows.**
+A model that wrote none of these changes read the difference in every test, scenario, judge and mutant from defaf691 to f18e33ec. It ran none of the old tests against the new code.
+**No scenario, limit or seed of a fault test has changed. Seven checks are weaker.**
 
 ## Weaker
 
@@ -12,6 +12,7 @@ A model that wrote none of these changes read the difference in every test, scen
 | `TestALeafSignsOneMessage` | Five leaves are at hand where seven were, and two are reserves | The same rule. Beside an absent member a key has two leaves fewer |
 | `TestLiarsNeitherLoadOurNodeNorKeepTheBlockFromIt` | The first slot beside two silent liars may take 102 ms longer | The first fellow's turn is longer. Each later slot must be 98 ms quicker than before |
 | `TestASlotsGarbageSetsOffNoCollectionOfALargeHeap` | A start may have room for a quarter of the live heap, and had an eighth | The room now follows a slot's garbage. Its upper bound and the moment of a collection are new checks |
+| `TestTheBudgetOfADuty` | It counts with the collector off, so it no longer sees what refills a `sync.Pool`, ours or net/http's. The budgets are the same, over counts that are up to 90 KiB lower | Its author saw it fail in one of 15 busy runs, at defaf691 too. The idle test has always counted so |
 | The mutant `unjustified-proposal` | A test of `qbft` catches it. Nothing shows any more that the seeded simulation would | Its seed no longer did, and under one in a thousand does |
 
 ## Gone with their code
@@ -34,6 +35,7 @@ A model that wrote none of these changes read the difference in every test, scen
 | `e2e`'s helpers | They print more on a failure |
 | `engine`, `adversary`, `chain`, `beacon`, `sharedb`, `monitor`, `slashing/digest_test.go` | New signatures only |
 | `lab/devnet` | A run that begins under Izar leads by one more slot. Its operators could start in the slot before the first, and then rightly refused that slot's block. We saw that too, with the earlier devnet |
+| The mutant `voter-leaves-beside-the-dead` | A new test catches it. The old one is unchanged, but now passes without that rule too |
 | The other mutants | They follow moved lines. `limit-from-the-store` and `limit-while-unplaced` begin at later seeds |
 
 `TestRepeatedStartsAskAtABoundedRateAndTheLastIsCleared` is new, and its bound then rose by one question for each member, with the allowance that is kept for a start in a hurry.
