@@ -32,6 +32,8 @@ A fellow's questions cost our node one request a slot, and our uplink 1 MiB.
 
 ## When not to ask
 
+[the-rush](the-rush.md#one-fellow-sends-the-block) has since changed these numbers.
+
 A node that imports slowly gains nothing, and a healthy one is often overtaken by a few milliseconds. One number, the patience, says how long after a sighting we ask. Success sets it to zero, a try in vain raises it, and it falls by a sixteenth in each slot that does not need it.
 The first form also asked at most three fellows, so three silent liars of different committees could shut the help off. And a node that was slow over a handed block lost our trust. A tester found both.
 A slow node is asked for in 7 of 64 slots, and handed 3 blocks. An early form kept the patience when gossip had overtaken the answer, and asked in 53.

@@ -111,3 +111,29 @@ Three more pairs of 8 slots ran on a host that was badly contended for two of th
 One repeat of each failed seed, with 6 slots on a calmer host, missed nothing: the p99 was 633 and 669 ms, against 817 and 684.
 With 640 busy loops for 14 s, in one pair, a duty took 34.9 ms of CPU against 24.1, the p99 was 2,057 ms against 1,363, and one duty was missed against none.
 [starvation](../decisions/starvation.md) has the causes, and the cure.
+
+## After the work on the rush
+
+`ebb03fdb` has [records synced ahead](../decisions/the-rush.md), and other work. These are three pairs of storm's first 8 slots, taken in turn, with `bench/phases` beside each. No run missed an eligible duty or had a wrong head.
+
+| Seeds 9841 to 9843 | 3fefb753 | ebb03fdb | Target |
+|---|---|---|---|
+| Stressed p50, ms | 358, 366, 413 | 301, 290, 320 | 280 |
+| Stressed p99, ms | 688, 617, 687 | 559, 547, 642 | 540, and each under 700 |
+| All eligible duties, p50, ms | 312, 330, 352 | 278, 260, 295 | |
+| CPU a duty, ms | 23.4, 23.0, 23.9 | 22.3, 21.9, 25.0 | 0.6 times |
+| Possible duties missed, of about 9,720 | 4, 18, 3 | 6, 15, 0 | |
+| The cores' wait for their host, s | 53, 33, 39 | 47, 9, 220 | |
+| Busy until 90% had signed | 77, 88, 89% | 75, 81, 86% | |
+| An operator's slot: on a core; waiting for one, ms | 46; 360-382 | 47-54; 277-411 | |
+
+| Phase | One duty in it at 3fefb753: p50; p99 | Now | Now: half have finished | 90% |
+|---|---|---|---|---|
+| The node has the block | 12; 319-326 | 12-14; 318-370 | 11-16 | 302-305 |
+| Fetch the data | 6-7; 46-67 | 4-7; 31-65 | 21-22 | 303-310 |
+| Agree | 128-133; 441-511 | 122-142; 405-480 | 240-256 | 413-436 |
+| Sync the store, and sign | 15-24; 189-303 | **0.5-0.6; 73-149** | 242-257 | 414-436 |
+| Collect | 97-104; 304-347 | 91-103; 227-344 | 330-352 | 493-518 |
+| Submit | 7-10; 96-119 | 4-8; 83-118 | 338-354 | 494-519 |
+
+Of the last tenth to sign, 43 to 50% had a late node, 21 to 32% needed a later round, and 15 to 23% a late or faulty fellow.
