@@ -2,7 +2,7 @@
 
 **2027-01-10 · holds**
 
-**Result:** At `defaf691`, a pool of 600 that was short of processors collapsed, and stayed down once they were back: 5,659 of 8,757 duties missed, at 186 ms of CPU each. Two reactions fed the overload: the search for a detour, and what a stall sends to all peers. Both are now bounded, and the pool is whole again in the first slot after the starvation.
+**Result:** At `defaf691`, a pool of 600 that was short of processors collapsed, and stayed down once they were back: 5,659 of 8,757 duties missed, at 186 ms of CPU each. Two reactions fed the overload: the search for a detour, and what a stall sends to all peers. Both are now bounded, and the pool is whole again in the first slot after the starvation. It missed 124, 138 and 281 duties, where `3fefb753` missed 140, 200 and 195. So it is about level, and **not shown to be better**.
 
 ## The problem
 
@@ -46,9 +46,12 @@ The collapse also needs a stall of over a second, which counts as a start. `benc
 | `3fefb753` | 140, 200, 195 | 29.9, 27.9, 25.5 | |
 | `defaf691`, the first seed only | **5,659** | **185.8** | 3,616,000 |
 | With questions at a steady rate | **523, 323, 360** | 29.7, 31.0, 29.6 | 6,233 |
+| The final form, `f05f5718`, later and not in turn | 124, 138, **281** | 30.4, 26.0, **34.3** | 12,000 |
 
 The third row was still worse than `3fefb753`. Besides its questions in the rush, it moved 60 to 181 MB in the last starved slot, against 19 to 34: a starved node looks late, and each of its operator's fellows was asked for the block.
 The two cures were not timed apart at full size.
+
+The last row's second run was easier: under half of its operators took the stall for a start, and we did not find out why. In its third, 908 links fell silent, and 479 detours were dialled just after the starvation. We suspect the search that is meant for a proxy, and have not traced it.
 
 The final form has the questions outside the rush, and asks one fellow for a block. `OPERATORS=200 VALIDATORS=7400 bench/starve.sh 50`, in turn on six cores of a busy machine:
 
