@@ -10,4 +10,4 @@
 
 **Cost.** A call to each unlinked member every four slots, while a check runs. Like any restored member, it may have forgotten one, which is what S961 leaves open.
 
-**Test.** `TestAMemberThatHasLostAnImportHoldsUpNoCheck` and `TestAMemberThatHasLostItsOnlyKeyHoldsUpNoCheck`.
+**Test.** `TestAMemberThatHasLostAnImportHoldsUpNoSecondImport` and `TestAMemberThatHasLostItsOnlyKeyHoldsUpNoSecondImport`.

@@ -1,6 +1,6 @@
 # L1461: a top-up put stake under a leanXMSS key that was lost
 
-**Status.** Fixed. Found by the test that holds each standing against each command.
+**Status.** Fixed. Found by the test that holds each standing against each command. A tester found a gap in the first fix. Case: top-up-feeds-a-lost-key-beside-a-down-member.
 
 **How it showed.** Two members had lost a registered key. `pool request consolidate` refused that target, and `pool top-up` wrote a deposit for it.
 

@@ -10,4 +10,4 @@
 
 **Cost.** The first restart after a vouch needs the whole start check.
 
-**Test.** `TestAProvenStartEndsAVouch`, and the control `passOutlastsVouch` in `model/startcheck`.
+**Test.** `TestNoVouchPassesTheStartCheckOfAStartOrOfTheNext`. A vouch no longer passes a start check at all.

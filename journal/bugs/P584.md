@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-Case: reload-takes-a-dead-execution-node, reload-takes-a-stuck-node
+Case: reload-takes-a-dead-execution-node, reload-takes-a-stuck-node, reload-takes-a-stuck-beacon-node
 
 **Found by.** An outside tester, on real processes.
 

@@ -1,6 +1,6 @@
 # W1862: a service's later jobs knew no fork, and made deposits after Izar
 
-**Status.** Fixed. Found by an outside tester. Case: service-keeps-an-old-fork-schedule.
+**Status.** Fixed. Found by an outside tester. Case: service-keeps-an-old-fork-schedule, page-keeps-an-old-fork-schedule.
 
 **How it showed.** `pool serve` ran one job, and its beacon node was then upgraded for Izar. After the fork, a second job handed out a deposit that makes no validator, where `pool create` refused.
 

@@ -84,7 +84,7 @@ These were not run, unless the verdict says so.
 
 ## Leads to a slashing at v0.3.0
 
-Outside testers had left these untried. Each ran once on real processes, at 386dfc08 or later. The scripts are in [leads-migration](../evidence/cases/leads-migration/).
+Outside testers had left these untried. Each ran once on real processes, at 386dfc08 or later. The scripts are in [leads-migration](../evidence/cases/leads-migration/) at `9c2a9575`.
 
 | Lead | Script | Verdict |
 |---|---|---|

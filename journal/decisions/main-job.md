@@ -8,7 +8,7 @@
 one, while members crash or lie.
 
 **The number.** Results rank in this order: slashings, missed duties, the 99th-percentile wait of *stressed* duties in
-`scenarios/storm.yaml`, CPU for each duty. ([story.md](../story.md) defines the scenarios and their words.) The first two must be zero and next to zero. The third is the one to bring down.
+`scenarios/storm.yaml`, CPU for each duty. ([words.md](../words.md) defines the scenarios and their words.) The first two must be zero and next to zero. The third is the one to bring down.
 
 **The target** is 850 ms, where the network's delay alone gives about 610. For CPU it is 5.5 signature checks a duty on calm.yaml.
 

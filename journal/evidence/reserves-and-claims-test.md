@@ -1,6 +1,6 @@
 # Records written ahead, reserve leaves, claims and reservations, on real processes
 
-A model that wrote none of these rules read them, and tried them on loopback, on four shared cores, from 95a89c2b to e6a1f433. The drivers are in [cases/reserves-and-claims](cases/reserves-and-claims/).
+A model that wrote none of these rules read them, and tried them on loopback, on four shared cores, from 95a89c2b to e6a1f433. The drivers are in [cases/reserves-and-claims](cases/reserves-and-claims/) at `9c2a9575`.
 **It found no hole.** No run gave a slashable pair, a partial with no durable record, two signatures at a leaf, or a key with two committees.
 
 ## Records written ahead

@@ -1,7 +1,7 @@
 # An outside test of the retirement
 
 A model that wrote none of the code followed the manual on real processes, with the programs of v0.2.0, v0.3.0, v0.3.1 and 50d2c505, and then fixed its own finds. Four cores ran up to eleven fleets at once, with slots of two seconds and epochs of two slots. Each figure is of one run.
-The scripts are in [cases/retirement](cases/retirement/). They take the old programs from `$SPLITKEY_OLD_BIN`, `$SPLITKEY_V030_BIN` and `$SPLITKEY_V031_BIN`. Only the control of `import-that-v030-has-passed` was run.
+The scripts are in `cases/retirement` at `9c2a9575`. They take the old programs from `$SPLITKEY_OLD_BIN`, `$SPLITKEY_V030_BIN` and `$SPLITKEY_V031_BIN`. Only the control of `import-that-v030-has-passed` was run.
 
 ## Found
 

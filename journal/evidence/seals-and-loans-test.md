@@ -1,6 +1,6 @@
 # Seals, notes, loans, peers' clocks and ballots, on real processes
 
-A model that wrote none of these rules tried them on loopback, on four shared cores, at 98329998 and defec57b. The drivers are in [cases/seals-and-loans](cases/seals-and-loans/).
+A model that wrote none of these rules tried them on loopback, on four shared cores, at 98329998 and defec57b. The drivers are in [cases/seals-and-loans](cases/seals-and-loans/) at `9c2a9575`.
 **No run gave a slashable pair, a leaf with two uses, or honest partials on two values.**
 
 ## Found

@@ -1,6 +1,6 @@
 # The rules on absences, clocks and imports, tried
 
-A model that wrote none of these rules read them, searched in virtual time, and ran real processes beside v0.3.1. The scripts are in [cases/signing-rules](cases/signing-rules/). Each real run was made once unless a count is given, on three cores of a busy machine.
+A model that wrote none of these rules read them, searched in virtual time, and ran real processes beside v0.3.1. The scripts are in [cases/signing-rules](cases/signing-rules/) at `9c2a9575`. Each real run was made once unless a count is given, on three cores of a busy machine.
 
 ## Found
 

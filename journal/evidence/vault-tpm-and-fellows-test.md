@@ -1,6 +1,6 @@
 # The vault by age, the TPM's claim, detours and handed blocks, tried
 
-A model that wrote none of this code read it, and ran it on three cores of a busy machine. Each real run was made once. The scripts and drawn tests are in [cases/second-tester](cases/second-tester/).
+A model that wrote none of this code read it, and ran it on three cores of a busy machine. Each real run was made once. The scripts and drawn tests are in [cases/second-tester](cases/second-tester/) at `9c2a9575`.
 Nothing was slashed, and no share or stake was lost.
 
 ## Found

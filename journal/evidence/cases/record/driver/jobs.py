@@ -32,23 +32,8 @@ SCENARIOS = {  # with the promises at which each aims
     "DRIVER/scenarios/tpm.yaml": Job(0.6, 70, "P37"),
     "DRIVER/scenarios/reshuffle.yaml": Job(0.6, 70, "B11"),
 }
-SCRIPTS = {  # of earlier bugs, with the promises that each breaks while it shows
-    "record/second-death-skips-the-pause": "P64", "record/changed-label-refuses-delegated-work": "P86", "record/signed-revocation-misses-the-next-key": "P87",
-    "record/bar-adopts-a-thiefs-committee": "P88", "adapted-izar/pool-status-never-asks-for-renewal": "P104", "leads-keeper/woken-worker-failover": "P2",
-    "fixes-signing/stopped-holders-sign-a-left-out-move": "P156", "leads-migration/unmigrated-restore-among-the-dead": "B10 P11",
-    "operator/moved-operators-are-lost-to-the-pool": "P114", "fixes-start/only-queued-keys-wait-for-migration": "B11 P152",
-    "fixes-checks/moves-beside-an-old-member-stop-votes": "B11 P151",
-    "fixes-orders/old-draft-of-a-usual-top-up-is-never-new": "P68", "owner/old-revocation-draft-fails": "P106",
-    "owner/backup-destroys-an-erased-pending-share": "B17 P145", "owner/upgrade-restart-ends-a-healthy-worker": "P33 P139", "owner/upgraded-batch-keeps-a-dead-member": "P81",
-    "owner/upgraded-job-is-called-given-up": "P109", "fixes-backups/shareless-member-blocks-an-import": "B15", "fixes-signing/strangers-halt-ends-every-lease": "P152",
-    "keys/current-backups-lack-the-certificate": "P148", "keys/damaged-vault-takes-new-shares": "P22", "operator/can-stop-counts-a-member-with-no-share": "P140",
-    "fixes-commands/discarded-plan-returns-after-interrupt": "P69", "fixes-books/dated-sale-charges-the-buyer": "P126", "fixes-books/wrong-node-refutes-two-sound-ones": "P125",
-    "orders/repeated-delegate-refills-limits": "P86", "operator/killed-join-cannot-be-repeated": "P134", "fixes-imports/late-sighting-is-forgotten": "P53",
-    "fixes-start/vouch-outlasts-a-restart": "P13",
-}
 JOBS = DRIVERS | {f"{file}-{name}": Job(0.3, seconds, f"{file}.py {name} OUT") for file, tours in TOURS.items() for name, seconds in tours.items()} | \
-    {"lab-" + path.split("/")[-1][:-5]: job._replace(command=f"lab.py {path} OUT {job.command}") for path, job in SCENARIOS.items()} | \
-    {name.replace("/", "--"): Job(0.25, 150, f"../../{name}.py", promises) for name, promises in SCRIPTS.items()}
+    {"lab-" + path.split("/")[-1][:-5]: job._replace(command=f"lab.py {path} OUT {job.command}") for path, job in SCENARIOS.items()}
 
 # The promises that each known issue of the README breaks, by reading. An issue counts only while the README lists it.
 ISSUES = {issue: promises for issues, promises in {

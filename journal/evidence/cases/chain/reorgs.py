@@ -1,4 +1,0 @@
-"""The same as ../keys/reorgs.py."""
-import pathlib
-
-exec((pathlib.Path(__file__).parent / "../keys/reorgs.py").read_text())
