@@ -22,7 +22,7 @@ import (
 type edit struct{ file, pattern, replacement string }
 
 // The next release is a real one: the compiler makes it from this code, with these edits laid over it.
-// It is also the worked example of docs/formats.md.
+// It is also the worked example of CONTRIBUTING.md.
 var (
 	changeAFrame = []edit{
 		{"core/wire/frame.go", `tagPartials +byte = 20\n`, "tagPartials byte = 64\n"},

@@ -19,7 +19,7 @@ import (
 func TestReferenceOfFormats(t *testing.T) {
 	p, sources := reference.NewPage(t, "Formats"), readPackages(t, productOrder)
 	formats := p.Formats()
-	p.Text("[Formats](../formats.md) has the encoding, and says how to change a format.",
+	p.Text("[Formats](../formats.md) has the encoding, and links to how a format is changed.",
 		"This page has the [records](#records), the [steps](#steps), the [byte layouts](#byte-layouts) and the [structs](#structs).")
 
 	p.Heading(2, "Records")

@@ -1,6 +1,6 @@
 # M14: An absence over an epoch's edge costs that epoch, and without finality it costs until a person vouches
 
-**Status.** Open. Found at `c99aaf23`, and listed under the [known issues](../../docs/limits.md#known-issues). [The keeper and the TPM](../decisions/keeper.md) have cured it for every proven start. No rule cures it in full.
+**Status.** Open. Found at `c99aaf23`, and listed under the [limits](../../docs/limits.md#what-no-program-can-cure). [The keeper and the TPM](../decisions/keeper.md) have cured it for every proven start. No rule cures it in full.
 
 **What is left.** These starts are not proven. Each costs as below, if the member was away as the epoch began or lacks its plan:
 

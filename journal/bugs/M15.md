@@ -1,6 +1,6 @@
 # M15: A reshuffle, or a source that rises in mid-epoch, costs the rest of the epoch
 
-**Status.** Narrowed: a plan follows its validator to a later slot. The rest has no safe fix. Found at `c99aaf23`, and listed under the [known issues](../../docs/limits.md#known-issues).
+**Status.** Narrowed: a plan follows its validator to a later slot. The rest has no safe fix. Found at `c99aaf23`, and listed under the [limits](../../docs/limits.md#what-no-program-can-cure).
 
 **Found by** the independent reviews and fault tests of `c99aaf23`.
 

@@ -1,6 +1,6 @@
 # M162: A former guardian can bar a pool's migration for good
 
-**Status.** Open for a guardian that has signed a takeover, and listed under the [known issues](../../docs/limits.md#known-issues). Fixed for any other.
+**Status.** Open for a guardian that has signed a takeover, and listed under the [limits](../../docs/limits.md#what-no-program-can-cure). Fixed for any other.
 
 **Found by** a developer.
 

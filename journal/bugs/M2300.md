@@ -1,6 +1,6 @@
 # M2300: over f lagging nodes lose the attestations of an epoch's second slot, and of some more
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). No rule can cure it while a member attests only to its own node's target.
+**Status.** Open, and listed under the [limits](../../docs/limits.md#what-no-program-can-cure). No rule can cure it while a member attests only to its own node's target.
 
 **How it shows.** Two of four nodes import each block 30 s late, or one does beside a dead member. With epochs of 8 slots, 128 of 160 attestations landed: all but those of each epoch's second and third slots. On Ethereum that is 30 of 32.
 A plain client on a lagging node attests in those slots, to a wrong target, and earns only the source's reward.

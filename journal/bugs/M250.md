@@ -1,6 +1,6 @@
 # M250: Under Izar, a pool that proposes most of a chain's blocks can stop that chain for good
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). The first fault scenario for Izar found it.
+**Status.** Open, and listed under the [limits](../../docs/limits.md#what-no-program-can-cure). The first fault scenario for Izar found it.
 
 **What happens.** The pool proposes every block. Beside a liar, one member restarts, so the committee has [no leaves for blocks](../../docs/post-quantum.md#leaves) until the next period. In that gap two members restart.
 A [view](../../docs/safety.md#when-a-validator-changes-hands) needs finality, or blocks in half of the slots, and the chain has neither. So they are not cleared, and a member that is not cleared signs no block. 126 of 216 eligible duties landed.

@@ -61,3 +61,5 @@ Three tests expected the early go-ahead, and now hold the new rule. Marked as ex
 
 **Attacked** with some 60 scenarios in virtual time. Sweeps of sizes, hops, uplinks and faulty leaders in the engine's test network were compared with the build before the fix. That found [M50](M50.md) and [M51](M51.md).
 Committees of mixed releases were only read.
+
+**How often.** Seven members on five continents, two of them liars, lost 4 of 168 such blocks, and 9 of 40 at 100 Mbit/s. With four members at 20 Mbit/s, 21 blobs land at about 3 s.

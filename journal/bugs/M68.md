@@ -1,6 +1,6 @@
 # M68: A spare's wrong clock stops its operator
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It was there at `c99aaf23`. No fix is possible while [one right clock](../../docs/safety.md#beacon-nodes) is to be enough.
+**Status.** Open, and listed under the [limits](../../docs/limits.md#what-no-program-can-cure). It was there at `c99aaf23`. No fix is possible while [one right clock](../../docs/safety.md#beacon-nodes) is to be enough.
 
 **How it showed.** The operator's clock and its first node's were right, and its spare's was an hour behind. Nothing was signed. Breaks P4 of [the promises](../evidence/promises.md). Nothing is slashable.
 

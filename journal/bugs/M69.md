@@ -1,6 +1,6 @@
 # M69: A node that keeps up but names the old source costs a cut-off member the epoch
 
-**Status.** Open, and listed under the [known issues](../../docs/limits.md#known-issues). It is what the fix of [M11](M11.md) leaves.
+**Status.** Open, and listed under the [limits](../../docs/limits.md#what-no-program-can-cure). It is what the fix of [M11](M11.md) leaves.
 
 **How it showed.** A member heard nobody in an epoch's first two slots. Its node had that epoch's blocks, and yet named the last epoch's source. The member planned with it, and refused the right vote seven slots later.
 Breaks P4 of [the promises](../evidence/promises.md) if f others are faulty too. Nothing is slashable. A node that lags just as finality resumes does the same.

@@ -4,7 +4,7 @@
 
 **Result:** Two builds link if their versions differ by one at most, and the later build adapts. With one member of four dead, the other three moved one by one to a release with another frame and another store. No eligible duty was missed.
 
-[docs/formats.md](../../docs/formats.md#changing-a-frame-or-a-step) has the rules for whoever changes a format.
+[CONTRIBUTING.md](../../CONTRIBUTING.md#change-a-frame-or-a-step) has the rules for whoever changes a format.
 
 ## The problem
 

@@ -80,7 +80,7 @@ They miss `limit-before-the-clock`, `limit-on-an-old-reading` and `limit-from-th
 
 ## What it does not show
 
-Computing takes no time, the network loses nothing, and there is no real signal or fsync. [devnet.md](../../docs/testing.md#virtual-time) has the list.
+Computing takes no time, the network loses nothing, and there is no real signal or fsync. [CONTRIBUTING.md](../../CONTRIBUTING.md#virtual-time) has the list.
 So the scenarios with real processes stay, and a pass in virtual time does not excuse a failure there.
 
 ## A wrong guess

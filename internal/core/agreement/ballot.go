@@ -10,6 +10,12 @@ import (
 
 // This file gives a HeadVote's steps to its ballot, for as long as that can take them. Only then does the committee get
 // an instance of QBFT here, with its timers. The other members cannot tell, and need not do the same.
+//
+// A ballot is one value, and who has sighted and marked it. The instance takes over its votes when a member votes otherwise,
+// or the wait for the block is nearly over. A near committee waits up to 100 ms for 2f+1 sightings, which need no check and
+// no passing on, since f+1 of them are honest and go to every member: see checks.go. A member sends each peer one frame with
+// its votes in all the committees that they share: see mailer.go. That frame names the committees, because a member may have
+// a proof in one and none in another.
 
 // onBallot reports whether the ballot still has the vote. An undecided one ends once a mark is no longer timely,
 // which is before any member votes for an older head.

@@ -2,6 +2,11 @@
 //
 // Frames go in, with our own block and an [Aim]. Out come frames, and the answers of answers.go: what we hold, what is
 // on its way, and when enough members will hold ours. It knows nothing of rounds, leaders or votes.
+//
+//   - A body of up to 272 KiB goes from the leader to every member at once.
+//   - Of a larger one with an envelope, the block goes at once. The envelope trails it from the leader, paced to the uplink.
+//   - Any other large body goes from every member as soon as it is built, paced to the uplink. Links are warmed with padding
+//     while the node builds, since a cold one needs seven round trips for 1 MiB.
 package blockbody
 
 import (

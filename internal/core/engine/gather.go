@@ -10,6 +10,10 @@ import (
 
 // A slot's votes decide within moments of each other. An fsync or a submission costs as much for one as for all.
 // So the first votes wait a moment for the others, and a slot mostly needs one fsync and one submission.
+//
+// A near committee's vote waits up to 100 ms for that. An operator with over 64 tasks in a slot does those steps every 50 ms
+// instead. It waits up to 400 ms for a living member's partial, to spare a pairing, and first signs for the committees that
+// have no member to spare.
 
 // mostGathered is the most tasks for which that pays. A busier operator always has a vote under way: see Instance.OnBeat.
 const mostGathered = 64

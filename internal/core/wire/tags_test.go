@@ -97,7 +97,7 @@ func TestEachTagKeepsItsLayout(t *testing.T) {
 		case got[tag] != "" && pins[tag] == "":
 			t.Errorf("add this line to pins: %d: %q,", tag, got[tag])
 		case got[tag] != pins[tag]:
-			t.Errorf("the frame with the tag %d has changed or gone. Give a changed frame a new tag: see docs/formats.md", tag)
+			t.Errorf("the frame with the tag %d has changed or gone. Give a changed frame a new tag: see CONTRIBUTING.md", tag)
 		}
 	}
 }

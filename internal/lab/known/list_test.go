@@ -10,10 +10,19 @@ import (
 	"testing"
 )
 
-var repository = os.DirFS("../../..")
+// The two headings of docs/limits.md under which bugs are listed.
+const (
+	knownIssues = "Known issues"
+	incurable   = "What no program can cure"
+)
+
+var (
+	repository = os.DirFS("../../..")
+	idsOfALine = regexp.MustCompile(`(?m)^- .*<!-- ([\w ]+) -->$`)
+)
 
 func TestTheLimitsListExactlyTheMarkedBugs(t *testing.T) {
-	listed := listedBugs(t)
+	listed := listedBugs(t, knownIssues, incurable)
 	marked, markedByChance := markedBugs(t)
 	for _, id := range listed {
 		if marked[id] == "" {
@@ -29,21 +38,25 @@ func TestTheLimitsListExactlyTheMarkedBugs(t *testing.T) {
 }
 
 func TestTheREADMEListsTheSameBugs(t *testing.T) {
-	var inREADME []string
-	for _, line := range regexp.MustCompile(`(?m)^- .*?(?:<!-- ([\w ]+) -->)?$`).FindAllStringSubmatch(knownIssues(t, "README.md"), -1) {
-		if line[1] == "" {
-			t.Errorf("this line must end in its bugs' ids, as in `<!-- M4 M200 -->`: %s", line[0])
+	for line := range strings.Lines(section(t, "README.md", knownIssues)) {
+		if strings.HasPrefix(line, "- ") && !idsOfALine.MatchString(line) {
+			t.Errorf("this line must end in its bugs' ids, as in `<!-- M4 M200 -->`: %s", line)
 		}
-		inREADME = append(inREADME, strings.Fields(line[1])...)
 	}
-	slices.Sort(inREADME)
-	if listed := slices.Sorted(slices.Values(listedBugs(t))); !slices.Equal(inREADME, listed) {
-		t.Errorf("the known issues differ:\nREADME.md      %v\ndocs/limits.md %v", inREADME, listed)
+	for ofREADME, ofLimits := range map[string]string{knownIssues: knownIssues, "Limits": incurable} {
+		var inREADME []string
+		for _, line := range idsOfALine.FindAllStringSubmatch(section(t, "README.md", ofREADME), -1) {
+			inREADME = append(inREADME, strings.Fields(line[1])...)
+		}
+		slices.Sort(inREADME)
+		if listed := slices.Sorted(slices.Values(listedBugs(t, ofLimits))); !slices.Equal(inREADME, listed) {
+			t.Errorf("the lists differ:\nREADME.md, %s: %v\ndocs/limits.md, %s: %v", ofREADME, inREADME, ofLimits, listed)
+		}
 	}
 }
 
 func TestEachListedBugHasItsEntryInTheJournal(t *testing.T) {
-	for _, id := range listedBugs(t) {
+	for _, id := range listedBugs(t, knownIssues, incurable) {
 		if !strings.HasPrefix(read(t, "journal/bugs/"+id+".md"), "# "+id+": ") {
 			t.Errorf("journal/bugs/%s.md does not begin with the title `# %s: ...`", id, id)
 		}
@@ -58,19 +71,23 @@ func read(t *testing.T, file string) string {
 	return string(text)
 }
 
-// knownIssues returns that section of a document.
-func knownIssues(t *testing.T, file string) string {
-	_, section, found := strings.Cut(read(t, file), "\n## Known issues\n")
+// section returns what stands under a heading of a document.
+func section(t *testing.T, file, heading string) string {
+	_, text, found := strings.Cut(read(t, file), "\n## "+heading+"\n")
 	if !found {
-		t.Fatalf("%s has no heading \"Known issues\"", file)
+		t.Fatalf("%s has no heading %q", file, heading)
 	}
-	section, _, _ = strings.Cut(section, "\n## ")
-	return section
+	text, _, _ = strings.Cut(text, "\n## ")
+	return text
 }
 
-// listedBugs returns the ids of the known issues. Each is a table's row that ends in a comment, as in "<!-- M4 --> |".
-func listedBugs(t *testing.T) (ids []string) {
-	for _, entry := range regexp.MustCompile(`(?m)^[-|] .*?(?:<!-- (\w+) --> \|)?$`).FindAllStringSubmatch(knownIssues(t, "docs/limits.md"), -1) {
+// listedBugs returns the ids under some headings of the limits. Each is a table's row that ends in a comment, as in "<!-- M4 --> |".
+func listedBugs(t *testing.T, headings ...string) (ids []string) {
+	var text string
+	for _, heading := range headings {
+		text += section(t, "docs/limits.md", heading)
+	}
+	for _, entry := range regexp.MustCompile(`(?m)^[-|] .*?(?:<!-- (\w+) --> \|)?$`).FindAllStringSubmatch(text, -1) {
 		switch id := entry[1]; {
 		case strings.HasPrefix(entry[0], "| What happens |"):
 		case id == "" || slices.Contains(ids, id):

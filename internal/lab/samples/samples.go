@@ -91,7 +91,7 @@ func Same(t *testing.T, name string, written []byte) []byte {
 	t.Helper()
 	stored := Stored(t, name, written)
 	if !bytes.Equal(stored, written) {
-		t.Errorf("%s: the code writes other bytes than the sample has, so the format has changed: see docs/formats.md", name)
+		t.Errorf("%s: the code writes other bytes than the sample has, so the format has changed: see CONTRIBUTING.md", name)
 	}
 	return stored
 }

@@ -4,6 +4,21 @@
 // check has passed, sharedb.Contents.InService keeps that generation from the signer. A [Checker] asks the beacon node.
 // A member that was down during the check takes the word of other members instead: see [Verdicts].
 // Without those it reads the epochs that it has missed from the chain: see [Gaps].
+//
+// # The rules
+//
+//   - A check passes only once the member has read the log of each pool that it serves, in this epoch or the last. It waits
+//     while a later import of the key is ordered, or another of those pools has the key.
+//   - The check's first two epochs must be quiet, as well as the last two. A member that missed the first reads them from the
+//     chain's rewards, and waits if no node has those.
+//   - A member that missed any epoch passes the key by itself only if the rewards show that epoch as quiet, and no other
+//     member says that the key was live then.
+//   - A member that has seen a vote which may be its committee's own passes the key only once 2f+1 others have.
+//   - A member that has missed the check takes the word of f+1 others, or of 2f+1 where an earlier release has passed the key.
+//     Such a pass counts in full once its member has upgraded, and has heard that 2f others have passed too.
+//   - The member then signs no lower source than they do, but that bound is at most the fourth epoch before the present.
+//     It is that epoch unless f+1 of them have passed on this release. So `pool import` deals no key to a committee with
+//     more than f members on an earlier release.
 package doppelganger
 
 import (
