@@ -66,7 +66,8 @@ func confirmChainSpecCommand(o *options) *cobra.Command {
 		Long: chainSpecHelp + `
 
 A new operator gets it from "splitkey init". This command is for a folder from an earlier build, or to fix a mistake.
-An operator that waits for its chain spec takes it up at once. One that had another must be restarted.`,
+An operator that waits for its chain spec takes it up at once. One that had another must be restarted.
+A pool's chain spec never changes, and an operator that has its shares takes none that counts slots in another way.`,
 		Args: cobra.NoArgs,
 	}
 	cli.ChainSpecFlag(cmd)

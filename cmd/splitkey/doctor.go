@@ -15,7 +15,10 @@ import (
 const doctorHelp = `It opens the folder as a start would, so it needs the password.
 It also rehearses the duties of the present and the next fork, with no key: it makes and times their reading requests, and has
 each node build a block that is never signed. It saves only which forks have passed, for the pools' status.
-The operator may be running. It exits 1 on a failure, but not on a warning.`
+The operator may be running. It exits 1 on a failure, but not on a warning.
+The rehearsal takes two slots or more, and a pass holds until the list of nodes changes. It names a default fee recipient
+that is not the pool's, and a builder that does not answer. It cannot try bids, relays, submissions, the next fork's new
+answers, or a block under Izar.`
 
 func doctorCommand(o *options) *cobra.Command {
 	const short = "Check the folder, clock, disk, limits, beacon nodes and peers, and say how to fix what is wrong"

@@ -54,7 +54,7 @@ func recordCommand(o *options) *cobra.Command {
 		Short: "Change the addresses, capacity or labels in the operator record",
 		Long: `Sign the operator record with the next sequence number, and write it to record.json.
 The operator must be stopped.
-What the flags do not name is kept. --other-address replaces all former other addresses.
+What the flags do not name is kept. --other-address replaces all former other addresses. There can be three.
 New addresses reach the other operators and the pools by themselves, once the operator runs again.
 For a new capacity or label, hand the new file to your pools.
 A label with no value is removed. With no flag, the record is written again as it is.`,

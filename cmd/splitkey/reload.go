@@ -19,6 +19,7 @@ func reloadCommand(o *options) *cobra.Command {
 		Long: short + `. SIGHUP does the same, and answers in the log.
 
 Beacon nodes, and most other settings, change at once or with the next slot. If the file is bad, nothing changes.
+Nor does it if a new beacon node has the wrong network or clock, or no working beacon node or execution node would be left.
 Only listen, password_file, max_clock_skew, signing_table, pool_log_mib and deadline need a restart.`,
 		Args: cobra.NoArgs,
 	}

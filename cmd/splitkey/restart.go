@@ -38,7 +38,10 @@ starts the file that is now at the path of "splitkey run", with the same flags a
 the disk has every plan, so the operator signs again from the slot after the new worker's start.
 If config.yaml, the vault or a pool's definition is bad, the keeper does not answer,
 or the new program cannot run under it, nothing changes.
-For an upgrade, run this command from the new program: it tries the folder and the settings by its own rules first.`,
+For an upgrade, run this command from the new program: it tries the folder and the settings by its own rules first.
+Run it as the operator's user or as root, with --password-file if the password was typed or piped. Outside Linux that trial
+goes by config.yaml and your own SPLITKEY_ variables. A container's own program tries the settings, but not the vault.
+The keeper itself runs the old code until the service next stops.`,
 		Example: "  sudo install splitkey /usr/local/bin/ && splitkey restart",
 		Args:    cobra.NoArgs,
 	}

@@ -28,7 +28,9 @@ It replaces no vault, and refuses a folder that has a slashing store. A repeat c
 Flags and variables change the restored settings. A backup by v0.2.0 has none: give --beacon and --execution, and serve the pools again.
 
 Start the operator only once the old process is gone for good, and the clock is right.
-It then catches up from the chain and its peers before it signs, and fetches the tables of any leanXMSS keys.`,
+It then catches up from the chain and its peers before it signs, and fetches the tables of any leanXMSS keys.
+FILE can also be a copy of a live keys.vault, even one that a save has cut short. That gives each share that is older than the
+copy and was not erased meanwhile, unless v0.3.1 was saving, or it was the first save of a vault of v0.2.0.`,
 		Example: "  splitkey restore backup.vault --dir alice\n  splitkey restore backup.vault --dir alice --beacon http://10.0.0.2:5052",
 		Args:    cli.WithUsage(cobra.ExactArgs(1)),
 	}

@@ -46,7 +46,15 @@ func statusCommand(o *options) *cobra.Command {
 		Short: "Show how the running operator is doing, or what became of a duty",
 		Long: `Show how the running operator is doing, or what became of a duty.
 The exit code is 1 if the operator does not answer, if any of its validators cannot sign, or if it has validators
-and a problem that does not pass by itself.`,
+and a problem that does not pass by itself.
+
+--can-stop says no if a validator would stop without this operator, if a proposal falls in the absence, if a short absence
+would span an epoch boundary, or if it is the last forwarder that somebody can count on. It also says no while it cannot tell,
+for up to two epochs after any member's start. It counts on no peer that lacks shares, cannot read a pool's log, has a full
+disk or an old head, or is handing over.
+A reservation lasts as long as --for, from 1 to 15 minutes, or until a stop or "splitkey restart". It outlasts a crash, and
+stops no duty and no command. A peer of v0.3.1 hears no meanwhile, but behind NAT it counts on forwarders that have one.
+GET /v1/can-stop?for=1m on the status port reserves nothing.`,
 		Args: cobra.NoArgs,
 	}
 	// Says whether an absence would cost a duty. Off, since its exit code then means that, and not health. Turn it on

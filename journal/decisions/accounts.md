@@ -63,3 +63,15 @@ The daily check of every file takes 2.3 s. With 2,017 different effective balanc
 - That the first cause seen in an epoch explains its misses. For a few seconds, two killed operators looked like a broken link. The longest cause counts now.
 - That a validator has one customer for life.
 - That a validator which a node leaves out has earned nothing. The benchmark's node lists its made-up validators only at the head, and their epochs were booked as zero. The last ones may now be absent only if they have exited or been slashed.
+
+## Who held a validator
+
+Who held a validator comes from its handovers' certificates. The folder that ran a move keeps the last three, the members show their newest, and `accounts/handovers` keeps all that `pool serve` or a report has seen. If none of them shows a handover, the epochs that depend on it are a gap.
+
+The members, and `tenures.cbor` in the folder that ran the command, show whether an import was refused and when a stop took effect. Without both, the import's epochs are a gap. The key then counts as stopped on time, and the report names it (`unseen_stops` in JSON).
+
+A key that the nodes do not list counts as not deposited. If it turns up later as active, its epochs are gaps until they are booked again.
+[Izar](../../docs/post-quantum.md) renames validators. If the folder, the members and the last state before the fork all fail to identify one, the report fails and names it.
+
+A damaged epoch is rebuilt from the sums that are kept of every 256, or else from the nodes.
+With 40,000 validators and a year of epochs, the first report after backdating all customers took 3 s for one date, 10 s for twelve and 27 s for 365 (`go run ./bench/accounts -seed 4301`, one run on a busy machine).

@@ -67,3 +67,16 @@ Four operators, the chain and the command shared four cores of an AMD EPYC. Each
 | its repeat | 1.5 s |
 | `backup` of a running operator with 2,000 shares (2.5 MB) | 1.3 s |
 | `restore` | 0.8 s |
+
+## What was read, and what was run
+
+| Tool | Source that was read | What was run |
+|---|---|---|
+| Ejector 2.4.0 | [lidofinance/validator-ejector](https://github.com/lidofinance/validator-ejector): `messages-processor`, `local-file-reader` | The simulated chain takes the files |
+| StakeWise operator 5.2.2 | [stakewise/v3-operator](https://github.com/stakewise/v3-operator): `relayer.py`, `oracles.py`; `signing.py` and `networks.py` of sw-utils 0.17.0; `relayer-example` | It takes exits from before the deposit, and refuses those with swapped indices |
+| MEV-Boost 1.12 | [flashbots/mev-boost](https://github.com/flashbots/mev-boost): the README | simulated builders only |
+| Commit-Boost 0.12.1-rc1 | [Commit-Boost/commit-boost-client](https://github.com/Commit-Boost/commit-boost-client): `epbs.md`, `config.example.toml` | the same |
+| Charon, January 2027 | [ObolNetwork/charon](https://github.com/ObolNetwork/charon): `cmd/combine`, `eth2util/keystore`, `cluster` | nothing of Charon's. Its 17 sample lock files are read |
+| SSV, December 2026 | [ssvlabs/gitbook-docs](https://github.com/ssvlabs/gitbook-docs): `validator-offboarding.md`, `keyshares-structure.md` | nothing of SSV's |
+| Grafana | | `promtool` parses each query, and an operator serves each series |
+| Helm 4.2 | | `make helm` lints and renders the chart, and runs its pods' commands as plain processes. No cluster has run it |

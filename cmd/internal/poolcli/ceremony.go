@@ -27,7 +27,9 @@ So make keys only for the targets of "pool izar plan", as --planned does. A vali
 
 This command follows the ceremonies, and keeps each certificate and a checked copy of its table in the folder's izar/.
 If you interrupt it, the members go on. Run it again to follow them; that needs no guardian.
-It abandons a ceremony that has made no progress in 20 tries, or for a day.`,
+It abandons a ceremony that has made no progress in 20 tries, or for a day.
+A restart or a wrong message costs some 512 leaves, and a restored disk those since its backup.
+A key that would run out before a dated fork is refused.`,
 		Example: "  splitkey pool izar create 0x8f3a... --guardian guardian.key",
 	}
 	keys := validatorArgs(cmd)

@@ -63,7 +63,13 @@ Nor does one that must upgrade, or one that does not answer while the others suf
 If this folder's delegation lists their address, they get only its operators, and its fee recipient for that address.
 The plan stays in this folder until "pool create"; "pool discard" gives it up.
 The same command changes nothing while its plan waits, and plans as many again once they are made.
-So a script names each batch with --batch: a batch is planned once, whenever and in whichever folder that is repeated.`,
+So a script names each batch with --batch: a batch is planned once, whenever and in whichever folder that is repeated.
+If a bar, a replacement or a revocation drops unmade keys of a batch, they are planned again for "pool create --batch".
+A batch of which "pool discard" has given up a part fails.
+
+Where it can, a plan or an import gives no operator over twice an even share of the new seats.
+Beacon clients are spread as the last soft label, here and in "pool import", "pool replace", "pool resize" and "pool rebalance".
+No operator gets over twice the mean load for its client's sake, and one with nodes of two clients counts for neither.`,
 		Example: "  splitkey pool plan --validators 100\n  splitkey pool plan --validators 32000,8000 --size 4,7",
 		Args:    cobra.NoArgs,
 	}
@@ -129,7 +135,18 @@ func createCommand(o *poolOptions) *cobra.Command {
 (DKG) for each validator in it. No machine ever has a whole key.
 With no --guardian or --draft, a key from "pool delegate" orders them instead.
 A deposit is written only once its record is final, and every member has its share on disk.
-After any failure, run it again: it goes on where it stopped, and needs no guardian once the mandate is in the log.`,
+After any failure, run it again: it goes on where it stopped, and needs no guardian once the mandate is in the log.
+No deposit is written for a key that the chain or its queue has.
+
+Each plan, and each mandate of an interrupted command, is checked again before its shares are dealt.
+If a new member no longer meets the flags, labels or bars:
+  create           exchanges it, and keeps to the plan's --leave-out; one from --committee only if it is retired or barred
+  import           orders the key anew, unless it has shares
+  replace, resize  exchange it, in a move that the same command could have ordered
+  move             orders its own members instead
+Any other case fails, as does a refresh beside an open move. "pool discard" then gives the order up.
+A repeat of create, import, replace or resize also exchanges a silent member that nobody has named.
+An exchange takes the guardian. A validator that a delegated key has ordered is ordered anew instead.`,
 		Args: cobra.NoArgs,
 	}
 	var batch string
@@ -163,7 +180,8 @@ Give up each new key that a lost share or a silent member leaves with no deposit
 An import that has its switch stays, and signs: if one is unfinished, the command names it and fails.
 No share is erased. Only what the log has takes the guardian.
 Unmade keys that a bar, a replacement or a revocation has dropped are given up too. That takes a record, which binds
-every folder and backup. A plan that was never ordered is given up only in the folders that share the store.`,
+every folder and backup. A plan that was never ordered is given up only in the folders that share the store.
+Give the guardian if a folder with another store has ordered the keys.`,
 		Args: cobra.NoArgs,
 	}
 	o.mandateFlags(cmd)

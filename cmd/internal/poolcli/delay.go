@@ -63,7 +63,8 @@ func upgradeCommand(o *poolOptions) *cobra.Command {
 		Long: `Operators of v0.3.1 can read the log no further, and so no restored image of that release can take part.
 Members can then restart on a chain that does not finalise, and keep their leanXMSS leaves through a stall.
 The mandate waits for the pool's delay. Run the command again after that.
-A pool needs this only if one of its first operators was made by v0.3.1 or earlier.`,
+A pool needs this only if one of its first operators was made by v0.3.1 or earlier.
+Afterwards, "pool add" takes an operator that an earlier release has made only while it answers on this one.`,
 		Example: "  splitkey pool upgrade --guardian /media/usb/guardian.vault",
 		Args:    cobra.NoArgs,
 	}

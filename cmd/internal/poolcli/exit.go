@@ -30,7 +30,9 @@ With no --guardian or --draft, a key from "pool delegate" orders them instead. T
 The operators must keep running until the validators have exited.
 A saved exit never expires, outlives any resharing, and can be sent by whoever has it.
 A repeat signs only the exits that are neither on the chain nor saved.
-An exit by --first-index is void if its validator gets another index, and can end no other validator.`,
+An exit by --first-index is void if its validator gets another index, and can end no other validator.
+The mandate lasts an hour, or seven days with an offline guardian.
+In JSON, an exit's state is unknown if a beacon node may have taken it, and a key that the chain does not know is pending.`,
 		Example: "  splitkey pool exit 0x8f3a...\n  splitkey pool exit --all --save exits.json\n" +
 			"  splitkey pool exit --all --save-each messages\n" +
 			"  splitkey pool exit 0x8f3a... 0xb1c4... --first-index 2100000 --save-each exits",

@@ -118,7 +118,19 @@ func payerCommand(o *poolOptions) *cobra.Command {
 		Long: `Each change to a pool is a transaction. The account in the folder's ` + folder.PayerFile + ` pays for it.
 Send it only what a few changes cost, since whoever has the folder and its password can spend that.
 Each command says its cost before it sends. --send-to takes the ether out again.
-The account can order nothing. To pay from another wallet, give a command --transactions.`,
+The account can order nothing. To pay from another wallet, give a command --transactions.
+
+A command hands each transaction to all of its execution nodes, and resends one that a reorg drops. If a reorg makes one
+fail or void, it pays again only if a second node shows that too, and otherwise stops.
+Each raised offer stays under --max-gas-price, and the last has eight times the tip, since no node takes a further one.
+A command waits four blocks for what an earlier one has sent, and then replaces it, or cancels it with an empty transfer.
+A listing, a dry run or an exit of named validators cancels nothing.
+It gives up within 5 minutes if the account runs short, or if every execution node fails, lags or names no final block.
+Without finality, the auto-replacer and the API's jobs free the folder at once, and go on later.
+Once most operators have new addresses, the next command that deals shares pays for a record of those.
+
+With --transactions, the deadline is as a rule 15 epochs ahead, and a policy begins four epochs after it.
+"pool auto-replace" and a single validator's "pool policy" need no second run.`,
 		Args: cobra.NoArgs,
 	}
 	var to duty.Address
@@ -183,7 +195,8 @@ func deployCommand(o *poolOptions) *cobra.Command {
 		Use:   "deploy",
 		Short: "Deploy the contracts that order every pool's log, on a network that lacks them",
 		Long: `The contracts have the same addresses on every network, and no owner. All pools of a network share them, so
-anybody may deploy them, once. The command waits until that is final.`,
+anybody may deploy them, once. The command waits until that is final.
+A private chain needs the deployment proxy 0x4e59b44847b379578588920ca78fbf26c0b4956c in its genesis.`,
 		Args: cobra.NoArgs,
 	}
 	o.paymentFlags(cmd)

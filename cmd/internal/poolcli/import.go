@@ -25,6 +25,7 @@ func importCommand(o *poolOptions) *cobra.Command {
 		Long: `Stop the client that runs these keys, for good, and export its slashing protection history first.
 A key that runs in two places gets slashed. Before they sign, the operators run a doppelganger check: they refuse a key
 that they see live on the chain. The check is a last defence, not a sure one.
+It waits while the chain does not finalise, and the key cannot be reshared until it has passed.
 If the operators have refused the key, stop the other client and import the key again.
 An import that fails or is interrupted may still sign: finish it, or use ` + "`splitkey pool stop`" + `, before any other
 client runs the key.

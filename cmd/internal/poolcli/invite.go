@@ -137,7 +137,8 @@ func inviteCommand(o *poolOptions) *cobra.Command {
 		Long: `Print a link, and wait for the operators that run "splitkey join" with it.
 Each one gets the pool's definition, and its record is saved in the folder's ` + applicantsDir + `/.
 A link admits nobody. Compare each operator's code with its owner, and then admit it with "pool add".
-The command takes no password and no lock, so it can run for days beside other commands.`,
+The command takes no password and no lock, so it can run for days beside other commands.
+Its port keeps 2,048 connections, of which 1,024 may lack the link, and gives a request 4 KiB of headers and 20 s.`,
 		Example: "  splitkey pool invite --dir tidewell --address pool.example.org:" + deskPort,
 		Args:    cobra.NoArgs,
 	}

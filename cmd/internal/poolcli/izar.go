@@ -179,6 +179,10 @@ A validator is only ever consolidated into one with the same withdrawal address.
 every validator must keep running. The plan follows from the chain and this folder's keys, and changes nothing.
 It prefers fast committees, and predicts the hours. For that each operator probes its uplink for ten seconds, once a day.
 It names each withdrawal address that is a contract. Only that contract can register its validators.
+A speed is its operator's own word, so speed wins nobody more than one key over an even share.
+A target is active, and has four members that can sign for it. "pool exit" sends no target's exit without its sources'.
+The fork drops a pending consolidation unless its target has a key of its own, so the plan gives it one.
+In a public network's last 1000 epochs, that key must be registered before "pool request consolidate" takes the target.
 ` + aboutOutsideAtIzar,
 		Args: cobra.NoArgs,
 	}

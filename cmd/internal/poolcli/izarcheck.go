@@ -18,6 +18,9 @@ func izarCheckCommand(o *poolOptions) *cobra.Command {
 		Long: `It compares each key, VRF root and cap, and each source's withdrawal address with its target's.
 It fails unless every registration is right and final, no request is queued, and three members have a backup of each key.
 It reads the contract's queue, and the node's whole state: some hundreds of MB on mainnet.
+A hosted node may refuse those: eth_call with a state override, and /eth/v2/debug/beacon/states/head.
+Deposits that wait in the chain's queue count, but a top-up fills its target only once it has left that queue.
+A queued request of another withdrawal address can take a target's room, and shows only once a block has taken it.
 ` + aboutOutsideAtIzar,
 		Args: cobra.NoArgs,
 	}

@@ -81,6 +81,7 @@ func guardianCommand(o *poolOptions) *cobra.Command {
 		Use:   "guardian",
 		Short: "Replace the guardian's keys, after the pool's delay",
 		Long: `The present guardian names the next. Keep the present keys until "pool status" shows that nothing waits.
+Until the change is final, an exit takes the keys of both guardians.
 With no --threshold, one that is not just over half stays as it is. For another number of keys it must be given.
 A checksum catches a mistyped key. But first have each holder run "pool guardian-key" on its file once more:
 a guardian whose keys nobody can open can never be replaced, and no validator could exit.`,

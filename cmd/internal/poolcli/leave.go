@@ -249,6 +249,7 @@ func freeCommand(o *poolOptions) *cobra.Command {
 		Short: "Free the seats, and erase the shares, of validators that the chain has paid out",
 		Long: `Free the validators that have exited, were consolidated or were slashed, and whose withdrawal is final.
 All others are passed over. On Ethereum that takes over 27 hours after the exit, and 36 days after a slashing.
+A validator with credentials of type 0x00 is not paid out until it has an address.
 All of the pool's beacon nodes must agree, and so must those of f+1 members. Name two nodes that do not share a host.
 ` + aboutFreeing,
 		Example: "  splitkey pool free --all --beacon http://localhost:5052 --beacon https://spare.example",

@@ -175,7 +175,8 @@ An open stop is left for "pool stop".
 Exits are sent or saved as "pool exit" was told when it drafted them, unless a flag here says otherwise.
 This signs nothing in the file, even with --guardian: only "pool sign" shows what a file orders.
 A file can be applied any number of times: each mandate is carried out once.
-A file is stale once another mandate has entered the log since its draft. Then run the first command again.`,
+A file is stale once another mandate has entered the log since its draft. Then run the first command again.
+A command that drafts new seats first confirms the operators and withdrawal addresses that have waited out the delay.`,
 		Args: cli.WithUsage(cobra.ExactArgs(1)),
 	}
 	exits := exitFlags(cmd)

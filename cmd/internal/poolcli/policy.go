@@ -114,7 +114,13 @@ func policyCommand(o *poolOptions) *cobra.Command {
 		Long: `Change what the flags name, also in each policy that is due later. The rest keeps its schedule.
 Every member changes over at the start of the same epoch.
 With public keys, give those validators a fee recipient or graffiti of their own. They keep the one that is not named.
---clear has one of the two follow the pool again, and --follow-pool all of their settings. With no flag, show the policy.`,
+--clear has one of the two follow the pool again, and --follow-pool all of their settings. With no flag, show the policy.
+
+Under Gloas, a change that becomes final after a slot's preferences are signed leaves that block with the old fee recipient.
+Before Gloas, members ask for a builder's block only two epochs after a restart, a resharing or a change of policy.
+From Gloas on, bids from gossip count too. The usual gas limit rises then, if all members run v0.3.0 or later.
+A builder's host must be ASCII. If it expects other auth data than its host name, append #auth=DATA or #0xHEX to its URL.
+A key in a URL that no active builder has is left out, with a warning.`,
 		Example: "  splitkey pool policy --fee-recipient 0x... --guardian /media/usb/guardian.vault",
 	}
 	var given manifest.Policy

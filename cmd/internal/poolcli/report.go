@@ -40,9 +40,26 @@ func reportCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "report",
 		Short: "Print the duties and the income of a span as CSV or JSON, and write payouts, with no key",
-		Long: "Adds up the epochs that `splitkey pool serve` has booked, and first books those that are missing.\n" +
-			"Both ends of the span count. A date stands for the epochs that begin on that day, in UTC.\n" +
-			"If some epochs cannot be booked, it prints the sums of the others, names the gaps, and fails.",
+		Long: `Adds up the epochs that "pool serve" has booked, and first books those that are missing.
+Both ends of the span count. A date stands for the epochs that begin on that day, in UTC.
+If some epochs cannot be booked, it prints the sums of the others, names the gaps, and fails.
+
+An imported validator counts from the first epoch in which the pool may sign for it, unless it was found live elsewhere,
+and a stopped one until its stop. If nothing shows when that took effect, it counts as stopped on time (unseen_stops).
+An epoch is a gap if neither the folder nor the members show who held a validator, or whether its import was refused.
+A key that turns up later as active has its epochs booked again. Without finality, an attestation's head is unknown.
+
+A builder that gives the fee recipient the fees, and makes no payment, counts as local.
+A payment through a contract counts if the builder has named that very amount: in its promise, in the ether or the
+arguments of the block's last transaction, or by the loss of the contract that this calls.
+A bid with no payload counts only if the chain paid it. If an epoch has equal withheld bids of which only some were paid,
+that takes a node that serves builder_pending_payments. The JSON lists what was not proven under unpaid_blocks.
+
+All figures are integers, and remainder_wei is what is left when each block's value is rounded down to gwei.
+JSON gives amounts as strings. In CSV, an apostrophe marks a number of over 15 digits, and text that a spreadsheet would convert.
+In the payouts, an operator's negative part counts as zero, and odd gwei go to the largest remainders, then the lowest ids.
+A block that pays its validator's former fee recipient is charged to whoever had that.
+The flags for accounts can be repeated, and hold for all validators. A file of payouts with other contents is not replaced.`,
 		Args: cobra.NoArgs,
 	}
 	var r reportOptions

@@ -14,7 +14,11 @@ func scorecardCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "scorecard",
 		Short: "Rank the operators by what their peers have seen, and name the one to replace",
-		Args:  cobra.NoArgs,
+		Long: `The scorecard covers the last 32 to 64 epochs.
+It takes the (f+1)th worst report of each seat, so liars can neither blame nor shield an operator.
+It names the worst operator if that one has lied, or was absent or late in over a tenth of its duties.
+A slow disk reads as about half as bad as it is, and a member that harms only f peers does not show.`,
+		Args: cobra.NoArgs,
 	}
 	cli.Returns[report.Scorecard](cmd)
 	o.readOnlyFlag(cmd)

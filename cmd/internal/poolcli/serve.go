@@ -38,10 +38,14 @@ func serveCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Serve a live page, an API and metrics for the whole pool",
-		Long: "Watches the operators and the chain until interrupted.\n" +
-			"It needs no password and takes no lock, so other commands can run meanwhile. " +
-			"The folder needs only definition.json.\n" +
-			"Only --auto-replace and --api-token-file take the password and the hot key. They lock the folder during a replacement or a job.",
+		Long: `Watches the operators and the chain until interrupted.
+It needs no password and takes no lock, so other commands can run meanwhile. The folder needs only definition.json.
+Only --auto-replace and --api-token-file take the password and the hot key.
+They lock the folder during a replacement or a job.
+
+Problems, blocks and slashings show within two slots, balances each epoch, and attestations after two epochs.
+A request may have 64 KiB of headers and 256 KiB of body. It has 10 s to arrive, and its answer 30 s to leave.
+The port keeps 256 connections. Past 128 that have shown no token, the host with the most loses its oldest.`,
 		Args: cobra.NoArgs,
 	}
 	s := serveOptions{openPort: o.openPort}

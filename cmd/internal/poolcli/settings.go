@@ -95,6 +95,11 @@ func applySettingsCommand(o *poolOptions) *cobra.Command {
 		Long: `The file is CSV, as "pool settings list" prints it. A validator or a column that it lacks stays as it is.
 If any row is bad, nothing is applied. A change of customers takes no guardian and no gas. Every other change takes both.
 Of a validator that has left the pool, only the customer is applied.
+Each 256 validators take one transaction. A failure saves no customer, but a wait for the guardian or a wallet does.
+--customers-from dates only the customers that the file changes. A fee recipient that would begin before a buyer of an
+earlier file needs that flag too, and that can bring the buyer forward.
+A shared store has a copy of the customers, whose later changes count over a restored customers.cbor.
+Without one, a restored file undoes later sales, and the next command keeps those in customers.cbor.undone.
 ` + aboutSettings,
 		Example: "  splitkey pool settings apply validators.csv --dry-run\n" +
 			"  splitkey pool settings apply validators.csv --guardian /media/usb/guardian.vault",

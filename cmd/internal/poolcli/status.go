@@ -22,8 +22,10 @@ func statusCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Ask the operators and the chain which validators can sign and earn, and what to do about the others",
-		Long: "Prints once what `splitkey pool serve` shows all the time.\n" +
-			"It fails if any validator cannot sign, or cannot be shown to.",
+		Long: `Prints once what "pool serve" shows all the time.
+It fails if any validator cannot sign, or cannot be shown to.
+A complaint about a member counts only if more than f of its committee make it. During a resharing, the new members are judged.
+Each operator's release, and the age of its backup, are its own word.`,
 		Args: cobra.NoArgs,
 	}
 	cli.Returns[watch.Report](cmd)

@@ -26,7 +26,9 @@ func wavesCommand(o *poolOptions) *cobra.Command {
 		Long: `No committee has more than f members in one wave, so a whole wave can restart at once.
 A pool that keeps to its colours has four waves. Any other gets the fewest that a short search finds.
 The waves follow from the log, and can change when seats move. Each operator still asks "splitkey status --can-stop",
-which also knows of failed members, of proposals, and of its other pools.`,
+which also knows of failed members, of proposals, and of its other pools.
+Colours follow from the log too. An operator with no seat takes whichever is needed, such as that of the one it replaces.
+They never put a threshold of a committee under one label.`,
 		Example: "  splitkey pool waves --read-only",
 		Args:    cobra.NoArgs,
 	}

@@ -37,11 +37,18 @@ func (f Form) Several() bool { return f == URLList || f == NameList || f == Pair
 var Settings = []Setting{
 	// It is the one port to open, for TCP and UDP. `init` takes it from the address. A change needs a restart.
 	{"listen", Address, "where peers and pools reach this operator"},
+	// That file is read at each start and reload. Logs show only a URL's host and port, and redirects are not followed.
+	// A node is healthy if it is in sync, has its execution client, and has a head at most three slots old.
+	// The next node is asked too after a failure or 250 ms of silence, but an unhealthy one only if the healthy one fails.
 	{"beacon", URLList, "its beacon node; give several to have fallbacks. " +
 		"End a URL with #headers=/path/to/file to send that node headers"},
+	// The first whose head is at most four slots old is used, with one to three requests a slot for each pool:
+	// `eth_chainId`, `eth_getBlockByNumber`, `eth_getBlockByHash`, `eth_call`, `eth_getLogs`,
+	// and `eth_getProof` for a block that can be a few slots old.
 	{"execution", URLList, "its execution node's JSON-RPC, from which it reads each pool's log; give several to have fallbacks " +
 		"(default: the beacon node's URL)"},
-	// They have no password, so keep them off the internet.
+	// They have no password, so keep them off the internet. A request may have 16 KiB of headers and no body.
+	// It has 10 s to arrive, and its answer 10 s to leave. Past 64 connections, the host with the most loses its oldest.
 	{"status_listen", Address, "where the status page and the metrics are served (default: any port of 127.0.0.1)"},
 	// The name in `status_listen` needs no entry. Any other name gets 403, which prevents DNS rebinding.
 	{"status_hosts", NameList, "host names by which the status is reached, besides localhost and IP addresses"},

@@ -176,6 +176,13 @@ func TestReferenceOfTheAPI(t *testing.T) {
 	p.Table(queries, "Request", "Parameter", "Meaning")
 	p.Heading(2, "Jobs")
 	p.Text(aboutJobs)
+	p.Text("If a member of an undealt key stays silent for five minutes, or was caught cheating, "+
+		"a repeat orders that key anew with other members, three times at most. Each such order counts against the delegation. "+
+		"The earlier one gets no deposit, and keeps its seats until `pool discard`.",
+		"`pool discard` fails a job whose validators it gives up, also while the service is stopped. "+
+			"Only a later request orders them again.",
+		"A folder that has lost `jobs/`, `ordered-here.json` and `deposits/` fails a repeat with `ordered_elsewhere`.",
+		"Auto-replace waits for a running job, and goes before the next.")
 	p.Heading(2, "Errors")
 	p.Text("A route that needs the API token answers with " + name(Failure{}) + ". The others answer in plain text.")
 	for _, code := range slices.Sorted(maps.Keys(statuses)) {
