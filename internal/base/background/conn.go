@@ -271,8 +271,9 @@ func (c *Conn) takeRoom(most int) (int, error) {
 		c.hasRoom.Wait()
 	}
 	most = min(most, c.window.frameSize())
+	pause = c.uplink.pause(most, &c.window, time.Now())
 	c.mu.Unlock()
-	time.Sleep(c.uplink.pause(most, time.Now()))
+	time.Sleep(pause)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -19,6 +19,8 @@ const (
 	mostGrowth = 1.0 / 16
 	// leastRate, in bytes a second, lets a round trip have some frames.
 	leastRate = 32 << 10
+	// rateLife is for how long a connection that meets no queue keeps to the rate. On a full link each meets one all the time.
+	rateLife = time.Second
 	// capBurst holds the longest frame.
 	capBurst = 2 * longestFrame
 )
@@ -87,11 +89,14 @@ func reserve(limiter *rate.Limiter, count int, now time.Time) time.Duration {
 	return limiter.ReserveN(now, min(count, capBurst)).DelayFrom(now)
 }
 
-// pause returns how long a frame must wait.
-func (u *Uplink) pause(count int, now time.Time) time.Duration {
+// pause returns how long a frame of some window must wait.
+func (u *Uplink) pause(count int, w *window, now time.Time) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	capped := reserve(u.out, count, now)
+	if now.Sub(w.queuedAt) > rateLife {
+		u.rate = 0 // it was that of another peer's path, or of its false receipts
+	}
 	if u.rate == 0 {
 		return capped
 	}
@@ -116,6 +121,9 @@ func (u *Uplink) acknowledge(count int, w *window, now time.Time) (frame int) {
 func (u *Uplink) adapt(count int, w *window, now time.Time) {
 	base := w.goal() - QueueTarget
 	u.delivered, u.queue, u.length = u.delivered+count, min(u.queue, w.lastTrip-base), max(u.length, base, QueueTarget)
+	if w.lastTrip-base >= standingQueue {
+		w.queuedAt = now
+	}
 	u.hadLoss = u.hadLoss || w.isHeldUp
 	elapsed := now.Sub(u.since)
 	if elapsed < u.length {

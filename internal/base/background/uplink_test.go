@@ -107,3 +107,36 @@ func TestAProbeFindsTheUplinksRateAndTheRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+// The peer has had the uplink to itself, as when it fetches a table, and stays connected.
+func TestOnePeersSlowReceiptsHoldUpNoOtherConnection(t *testing.T) {
+	for name, peer := range map[string]*uplink.Uplink{
+		"near": {Mbit: 0.3, Delay: time.Millisecond}, "far": {Mbit: 0.3, Delay: 300 * time.Millisecond}, "lying": {Mbit: 0.3, Delay: 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				line, shared := &uplink.Uplink{Mbit: 20, Delay: 50 * time.Millisecond}, new(Uplink)
+				flood := func(line *uplink.Uplink) {
+					near, far := over(t, line)
+					sender, receiver := shared.NewConn(near, 1), NewConn(far, 1)
+					go func() { _, _ = io.Copy(io.Discard, receiver.Stream(0)) }()
+					go func() {
+						for zeros, err := make([]byte, 64<<10), error(nil); err == nil; {
+							_, err = sender.Stream(0).Write(zeros)
+						}
+					}()
+				}
+				flood(peer)
+				time.Sleep(3 * time.Minute)
+				flood(line)
+				time.Sleep(20 * time.Second)
+				before := line.Sent()
+				time.Sleep(10 * time.Second)
+				if used := float64(line.Sent()-before) * 8 / 10 / 1e6 / line.Mbit; used < 0.8 {
+					t.Errorf("%.1f%% of the uplink carries the other connection's bytes", 100*used)
+				}
+			})
+		})
+	}
+}

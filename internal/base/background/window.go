@@ -27,6 +27,7 @@ type window struct {
 	frames       []flight  // oldest first
 	next         time.Time // when the next frame is due
 	uplinksFrame int       // as its Uplink last said
+	queuedAt     time.Time // when its Uplink last found a queue in one of its receipts
 
 	base, formerBase time.Duration // the shortest round trip since baseSince, and in the period before
 	baseSince        time.Time
