@@ -80,6 +80,7 @@ type adversary struct {
 	delays     map[link]wire.Delay         // as the honest members have told each other
 
 	nextProbe duty.Slot // the first slot in which the honest members have not been asked for their plans
+	nextWords duty.Slot // likewise, for their words on leaves
 	memory    memory
 	badPoints []tbls.Point
 	recorded  []wire.Frame
@@ -150,6 +151,7 @@ func (a *adversary) Step(now engine.Instant, event engine.Event) []engine.Action
 	a.stepMuted(now, event, frame)
 	a.plan()
 	a.probePlans()
+	a.pressWords()
 	a.floodIfDue()
 	a.postDue()
 	return a.actions
@@ -266,6 +268,7 @@ func (a *adversary) onFrame(r engine.Received) wire.Frame {
 	case wire.PlanFrame:
 		a.falsifyHistory(r.From, frame)
 	}
+	a.answerFalsely(r.From, frame)
 	a.record(r, frame)
 	return frame
 }

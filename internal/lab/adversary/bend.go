@@ -150,7 +150,7 @@ func (a *adversary) eachStory(p *plot, v *value, tell func(told *value, to []qbf
 // bendingLies returns the lies that alter this plot's messages.
 // Only an attestation has a target, and only some kinds say who gets the fees.
 func (p *plot) bendingLies() lies {
-	told := p.lies & bending
+	told := p.lies & bending &^ falseWords // which alters nothing in a duty
 	if p.id.Kind != duty.KindAttestation {
 		told &^= wrongTarget
 	}

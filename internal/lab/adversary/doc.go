@@ -36,4 +36,7 @@
 //   - `equivocate` (true for only one member at each leaf): for another message to each.
 //   - `invalid_value` (for leaf 0, a neighbour, or a leaf past the table): for an invalid message.
 //   - `withhold`, `stall` (to one member, or at the last moment): likewise.
+//
+// With `how: false_words` it votes and signs as an honest member would. But it calls every leaf unused, pledges and
+// certifies every reserve, asked or not, and tells each lender that its slot has just begun. No other lie speaks of leaves.
 package adversary

@@ -28,6 +28,7 @@ const (
 	flood // mixed draws from those above
 	wrongTarget
 	takeFees
+	falseWords
 	mixed
 	bait // no scenario asks for it: every Byzantine operator takes one
 )
@@ -35,12 +36,12 @@ const (
 // lieNames are in the order of the bits.
 var lieNames = []string{
 	"silent", "equivocate", "invalid_value", "stall", "withhold", "bad_signature", "bad_partial",
-	"round_spam", "replay", "garbage", "false_history", "flood", "wrong_target", "take_fees", "mixed", "bait",
+	"round_spam", "replay", "garbage", "false_history", "flood", "wrong_target", "take_fees", "false_words", "mixed", "bait",
 }
 
 const (
 	// bending lies send the votes and partials that an honest member would, but alter them.
-	bending = equivocate | invalidValue | stall | withhold | wrongTarget | takeFees
+	bending = equivocate | invalidValue | stall | withhold | wrongTarget | takeFees | falseWords
 	// voting lies take part in the rounds. The last two need honest members to sign, so their votes are valid.
 	voting = bending | badSignature | badPartial | falseHistory
 )

@@ -218,7 +218,7 @@ func (e Event) checkDetails() error {
 	case Clock:
 		return within("the size of offset_ms", max(e.OffsetMS, -e.OffsetMS), 1, maxMS)
 	case Lie:
-		return oneOf("how", e.How, append(slices.Clone(Lies), LieRepeatPackets, LieWrongTarget, LieTakeFees))
+		return oneOf("how", e.How, append(slices.Clone(Lies), LieRepeatPackets, LieWrongTarget, LieTakeFees, LieFalseWords))
 	case LateBlock, LateGossip:
 		return within("lag_ms", e.LagMS, 1, maxMS)
 	case Pin:

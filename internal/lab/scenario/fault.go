@@ -152,6 +152,7 @@ const (
 	LieRepeatPackets = "repeat_packets" // as a forwarder, it repeats packets and passes none on
 	LieWrongTarget   = "wrong_target"   // it works for an attestation with another target
 	LieTakeFees      = "take_fees"      // it works for blocks that pay the pool less
+	LieFalseWords    = "false_words"    // under Izar, it calls every leaf unused
 )
 
 // Lies are the values of `how` that the simulation draws from. Their number and order are a part of what each of its seeds means.
