@@ -27,11 +27,7 @@ func (e *Exchange) SetPools(shared map[cluster.OperatorID][]manifest.Digest) {
 	before := e.pools
 	e.pools, e.ownPools = shared, sortPools(slices.Concat(slices.Collect(maps.Values(shared))...))
 	e.mu.Unlock()
-	for peer := range e.Peers() {
-		if !slices.Equal(before[peer], shared[peer]) {
-			e.tell(peer, 0)
-		}
-	}
+	e.tellAgain(func(peer cluster.OperatorID) bool { return !slices.Equal(before[peer], shared[peer]) })
 }
 
 // ForgottenPools returns the pools in which two or more peers share seats with us, and that we neither serve nor have a

@@ -1,10 +1,12 @@
 package profiles
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/samples"
 )
 
@@ -24,6 +26,65 @@ func TestAPeerLearnsOurProfileAndEachChange(t *testing.T) {
 	ours.Change(Profile{Release: "v1.0.0", BeaconNodes: 2})
 	if got := theirs.Peers()[1]; got.BeaconNodes != 2 {
 		t.Errorf("after the change, the peer knows %+v", got)
+	}
+}
+
+// underWay returns our exchange, and the frames that it has sent to any peer.
+func underWay() (ours *Exchange, sent *[][]byte) {
+	sent = new([][]byte)
+	return NewExchange(Profile{}, func(_ cluster.OperatorID, frame []byte) { *sent = append(*sent, frame) }), sent
+}
+
+// lastHeard returns what a peer knows of us once some frames have come.
+func lastHeard(frames [][]byte) Profile {
+	theirs := NewExchange(Profile{}, nil)
+	for _, frame := range frames {
+		theirs.Frame(1, frame)
+	}
+	return theirs.Peers()[1]
+}
+
+func TestAChangeReachesAPeerWhoseOwnProfileIsStillOnItsWay(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(*Exchange)
+		arrived func(Profile) bool
+	}{
+		"fitness":  {func(e *Exchange) { e.SetFitness(Fitness{Sound: true}) }, func(p Profile) bool { return p.Sound }},
+		"settings": {func(e *Exchange) { e.Change(Profile{BeaconNodes: 2}) }, func(p Profile) bool { return p.BeaconNodes == 2 }},
+		"pools": {
+			func(e *Exchange) { e.SetPools(map[cluster.OperatorID][]manifest.Digest{2: {{1}}}) },
+			func(p Profile) bool { return len(p.Pools) == 1 },
+		},
+	} {
+		ours, sent := underWay()
+		ours.Linked(2)
+		if c.change(ours); !c.arrived(lastHeard(*sent)) {
+			t.Errorf("the peer never hears of our %s", name)
+		}
+	}
+}
+
+func TestNewsThatOvertakesTheProfileBeforeItIsRepeatedOnce(t *testing.T) {
+	for _, isSound := range []bool{true, false} {
+		ours, sent := underWay()
+		ours.SetFitness(Fitness{Sound: !isSound})
+		ours.Frame(2, Format.Append([]byte{Tag}, &Profile{}))
+		ours.Linked(2)
+		ours.SetFitness(Fitness{Sound: isSound})
+		slices.Reverse(*sent)
+		for range 3 {
+			ours.SetFitness(Fitness{Sound: isSound})
+		}
+		if got := lastHeard(*sent).Sound; got != isSound || len(*sent) != 3 {
+			t.Errorf("after %d frames the peer has sound=%v, want %v after 3", len(*sent), got, isSound)
+		}
+		*sent = nil
+		for range 3 {
+			ours.SetFitness(Fitness{Sound: !isSound})
+		}
+		if len(*sent) != 1 {
+			t.Errorf("news after a quiet time takes %d frames", len(*sent))
+		}
 	}
 }
 
