@@ -3,6 +3,7 @@ package virtual_test
 import (
 	"context"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -38,13 +39,9 @@ func (c crowdedConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// All lose their keepers just before an epoch ends. Their plans for the next then wait for views and clocks, by links
-// that come up only as duties need them.
-func TestAPoolThatRestartsOnACrowdedNetworkLosesOnlyThatSlot(t *testing.T) {
-	t.Parallel()
-	var crowded atomic.Bool
-	options := virtual.Options{Scenario: `{operators: 22, validators: 160, slots: 40, slots_per_epoch: 32, events: [{at: 29.08, for: 0.4, who: all, do: kill}]}`}
-	options.Before = func(n *virtual.Network) {
+// crowdIf gives a crowded network to each operator that starts while a flag is set.
+func crowdIf(crowded *atomic.Bool) func(*virtual.Network) {
+	return func(n *virtual.Network) {
 		for _, o := range n.Operators() {
 			o.Seams = func(seams *operator.Seams) {
 				open := seams.Links
@@ -57,6 +54,15 @@ func TestAPoolThatRestartsOnACrowdedNetworkLosesOnlyThatSlot(t *testing.T) {
 			}
 		}
 	}
+}
+
+// All lose their keepers just before an epoch ends. Their plans for the next then wait for views and clocks, by links
+// that come up only as duties need them.
+func TestAPoolThatRestartsOnACrowdedNetworkLosesOnlyThatSlot(t *testing.T) {
+	t.Parallel()
+	var crowded atomic.Bool
+	options := virtual.Options{Scenario: `{operators: 22, validators: 160, slots: 40, slots_per_epoch: 32, events: [{at: 29.08, for: 0.4, who: all, do: kill}]}`}
+	options.Before = crowdIf(&crowded)
 	virtual.Run(t, options, func(n *virtual.Network) {
 		n.RunTo(29)
 		crowded.Store(true)
@@ -69,5 +75,29 @@ func TestAPoolThatRestartsOnACrowdedNetworkLosesOnlyThatSlot(t *testing.T) {
 			n.T.Error("so the test shows nothing")
 		}
 		n.ExpectAllLanded(30, 40)
+	})
+}
+
+// A member votes only once its peers have told their clocks, so no waiting frame calls for those links.
+func TestLinksComeUpForADutyWhoseListArrivesInItsOwnSlot(t *testing.T) {
+	t.Parallel()
+	var crowded atomic.Bool
+	options := virtual.Options{
+		Scenario: `{operators: 22, validators: 160, slots: 8, slots_per_epoch: 32, proposal_share: 0, events: [{at: 5.08, for: 0.4, who: all, do: kill}]}`,
+		Before:   crowdIf(&crowded),
+	}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(5.2)
+		crowded.Store(true)
+		answer := make(chan struct{})
+		for _, o := range n.Operators() {
+			o.Nodes[0].Use(virtual.On("/duties/attester", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+				<-answer
+				next.ServeHTTP(w, r)
+			}))
+		}
+		n.RunTo(6.02)
+		close(answer)
+		n.ExpectAllLanded(6, 8)
 	})
 }

@@ -10,29 +10,32 @@ import (
 )
 
 // orderDials has the links come up in the order in which duties need them.
+// That includes a duty that is under way: we vote only once peers have told their clocks, so no frame would call for those links.
 func (o *operator) orderDials(duties []duty.Duty) {
 	chain, seats := o.Chain(), o.driver.InService()
 	now, linksNow := o.Now(), time.Now()
+	began := now.Add(o.began - o.seams.Monotonic())
 	for _, d := range duties {
-		// Nothing is signed in the slot of a start.
-		if v, start := seats.During(d.Validator, chain.EpochOf(d.Slot)), chain.Start(d.Slot); v != nil && start.After(now) {
+		start := chain.Start(d.Slot)
+		if !start.After(began) || !chain.DueAt(d).After(now) { // nothing is signed in the slot of a start
+			continue
+		}
+		if v := seats.During(d.Validator, chain.EpochOf(d.Slot)); v != nil {
 			for _, member := range v.Operators {
-				o.links.Need(p2p.ID(member), linksNow.Add(start.Sub(now)))
+				o.links.Need(p2p.ID(member), linksNow.Add(max(start.Sub(now), 0)))
 			}
 		}
 	}
 }
 
-// rushesFrom returns p2p.Config.Rush, for a start at a reading of the monotonic clock.
+// rush is p2p.Config.Rush.
 // It goes by the confirmed chain spec, since a node that many have just called may be slow to name the chain.
-func (o *operator) rushesFrom(start time.Duration) func() time.Duration {
-	return func() time.Duration {
-		spec := o.pinned.confirmed()
-		if spec.GenesisTime == 0 {
-			return 0
-		}
-		return rushLeft(duty.NewChain(o.record.Network, spec), o.config.pace(), o.Now(), o.seams.Monotonic()-start)
+func (o *operator) rush() time.Duration {
+	spec := o.pinned.confirmed()
+	if spec.GenesisTime == 0 {
+		return 0
 	}
+	return rushLeft(duty.NewChain(o.record.Network, spec), o.config.pace(), o.Now(), o.seams.Monotonic()-o.began)
 }
 
 // rushLeft returns what is left of a slot's first part, in which blocks and attestations are signed.
