@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"reflect"
 	"slices"
@@ -153,7 +152,7 @@ func (w *textWriter) fields(v reflect.Value) {
 
 // DecodeText reads a record's text form from untrusted bytes. White space and the order of keys are free.
 func (f Format[T]) DecodeText(text []byte) (*T, error) {
-	// The header comes first: another kind or version has other keys.
+	// The header comes first: another kind or version has other keys. This also checks the syntax of the whole text.
 	var h header
 	var syntax *json.SyntaxError
 	if err := json.Unmarshal(text, &h); errors.As(err, &syntax) {
@@ -168,24 +167,23 @@ func (f Format[T]) DecodeText(text []byte) (*T, error) {
 	return value, nil
 }
 
-// readText reads a JSON object that holds a record with this header. It passes over the header's keys.
+// readText reads a valid JSON object that holds a record with this header. It passes over the header's keys.
 func (s Schema) readText(h header, object []byte, v reflect.Value, headerKeys ...string) error {
-	r := textReader{json.NewDecoder(bytes.NewReader(object))}
-	r.UseNumber()
-	_, _ = r.Token() // the opening brace
+	r := textReader{new(tokens(object))}
+	r.next() // the opening brace
 	return s.read(h, v, func(v reflect.Value) error { return r.fields(v, headerKeys...) })
 }
 
 // textReader reads token by token, because encoding/json by itself accepts a key that is missing, doubled or in another case.
-type textReader struct{ *json.Decoder }
+type textReader struct{ *tokens }
 
 func (r textReader) value(v reflect.Value) error {
 	if record := lastingRecord(v.Type()); record != nil {
 		return r.nested(record, v)
 	}
-	token, err := r.Token()
-	if err != nil || token == nil && v.Kind() == reflect.Pointer {
-		return err
+	token := r.next()
+	if token == nil && v.Kind() == reflect.Pointer {
+		return nil
 	}
 	if v.Kind() == reflect.Pointer {
 		v.Set(reflect.New(v.Type().Elem()))
@@ -197,13 +195,13 @@ func (r textReader) value(v reflect.Value) error {
 	case token == json.Delim('{') && v.Kind() == reflect.Map:
 		return r.entries(v)
 	case token == json.Delim('[') && v.Kind() == reflect.Slice && !isBytes(v.Type()):
-		for r.More() {
+		for r.more() {
 			if err := r.value(grow(v)); err != nil {
 				return err
 			}
 		}
-		_, err = r.Token()
-		return err
+		r.next()
+		return nil
 	}
 	return setScalar(v, token)
 }
@@ -221,10 +219,7 @@ func lastingRecord(t reflect.Type) *Schema {
 
 // nested reads a lasting record inside another record. The header's keys may stand anywhere, so it looks ahead.
 func (r textReader) nested(s *Schema, v reflect.Value) error {
-	var object json.RawMessage
-	if err := r.Decode(&object); err != nil {
-		return err
-	}
+	object := r.whole()
 	if v.Kind() == reflect.Pointer {
 		if string(object) == "null" {
 			return nil
@@ -281,13 +276,9 @@ func setScalar(v reflect.Value, token json.Token) error {
 // object calls read for each key of an object whose opening brace has been read, and returns the keys.
 func (r textReader) object(read func(key string) error) (map[string]bool, error) {
 	keys := map[string]bool{}
-	for r.More() {
-		token, err := r.Token()
-		key, isKey := token.(string)
-		switch {
-		case !isKey:
-			return nil, errors.Join(io.ErrUnexpectedEOF, err)
-		case keys[key]:
+	for r.more() {
+		key, _ := r.next().(string)
+		if keys[key] {
 			return nil, fmt.Errorf("it has the key %.40q twice", key)
 		}
 		keys[key] = true
@@ -295,8 +286,8 @@ func (r textReader) object(read func(key string) error) (map[string]bool, error)
 			return nil, err
 		}
 	}
-	_, err := r.Token()
-	return keys, err
+	r.next()
+	return keys, nil
 }
 
 // keyNumber reads a key that is a number. Each number has one spelling, so that no two keys mean the same.
@@ -323,7 +314,8 @@ func (r textReader) fields(v reflect.Value, headerKeys ...string) error {
 	l, optional := LayoutOf(v.Type()), map[uint64]view{}
 	keys, err := r.object(func(key string) error {
 		if slices.Contains(headerKeys, key) {
-			return r.Decode(new(any))
+			r.whole()
+			return nil
 		}
 		if number, isNumber := keyNumber(key); isNumber && number >= FirstOptional {
 			var encoded view
