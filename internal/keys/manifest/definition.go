@@ -125,10 +125,9 @@ func (d PoolDefinition) Sign(hotKey ed25519.PrivateKey) (PoolDefinition, error) 
 }
 
 // Verify returns why a definition is malformed, or not as its pool signed it.
-func (d PoolDefinition) Verify() error { return d.verify(func(Digest) bool { return false }) }
+func (d PoolDefinition) Verify() error { return d.verify(d.ID(), false) }
 
-func (d PoolDefinition) verify(wasVerified func(pool Digest) bool) error {
-	id := d.ID()
+func (d PoolDefinition) verify(id Digest, wasVerified bool) error {
 	if !d.HotKey.Signed(id, d.Signature) {
 		return errors.New("the definition is not as its pool signed it: ask for a new copy")
 	}
@@ -136,7 +135,7 @@ func (d PoolDefinition) verify(wasVerified func(pool Digest) bool) error {
 		return err
 	}
 	check := OperatorRecord.Verify
-	if wasVerified(id) {
+	if wasVerified {
 		check = OperatorRecord.checkForm
 	}
 	faults := make([]error, len(d.Operators))
@@ -204,35 +203,37 @@ func LoadPoolDefinition(path string) (PoolDefinition, error) {
 // ReloadPoolDefinition is LoadPoolDefinition for a reader that may have verified the definition before, as wasVerified
 // tells by the pool's id. The id covers the founders' signatures, so those are then not checked again.
 // The caller must not change what the result's slices and maps hold.
-func ReloadPoolDefinition(path string, wasVerified func(pool Digest) bool) (PoolDefinition, error) {
-	definition, err := loadWith(path, poolDefinitionFormat.Kind, decodeOnce)
+func ReloadPoolDefinition(path string, wasVerified func(pool Digest) bool) (_ PoolDefinition, id Digest, _ error) {
+	decoded, err := loadWith(path, poolDefinitionFormat.Kind, decodeOnce)
 	if err != nil {
-		return PoolDefinition{}, err
+		return PoolDefinition{}, Digest{}, err
 	}
-	if err := definition.verify(wasVerified); err != nil {
-		return PoolDefinition{}, fmt.Errorf("%s: %w", path, err)
+	if err := decoded.definition.verify(decoded.id, wasVerified(decoded.id)); err != nil {
+		return PoolDefinition{}, Digest{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return *definition, nil
+	return *decoded.definition, decoded.id, nil
 }
 
-// lastDecoded spares a start its second reading of a definition, which takes 40 ms for each thousand founders.
+// lastDecoded spares a start its second reading and hashing of a definition, which grow with its founders.
 var lastDecoded atomic.Pointer[decodedDefinition]
 
 type decodedDefinition struct {
-	textHash   Digest
-	definition *PoolDefinition
+	textHash, id Digest
+	definition   *PoolDefinition
 }
 
-func decodeOnce(text []byte) (*PoolDefinition, error) {
+func decodeOnce(text []byte) (*decodedDefinition, error) {
 	hash := Digest(sha256.Sum256(text))
 	if last := lastDecoded.Load(); last != nil && last.textHash == hash {
-		return last.definition, nil
+		return last, nil
 	}
 	definition, err := poolDefinitionFormat.DecodeText(text)
-	if err == nil {
-		lastDecoded.Store(&decodedDefinition{hash, definition})
+	if err != nil {
+		return nil, err
 	}
-	return definition, err
+	decoded := &decodedDefinition{hash, definition.ID(), definition}
+	lastDecoded.Store(decoded)
+	return decoded, nil
 }
 
 // ParsePoolDefinition verifies and returns the definition in a text form that came from a stranger.

@@ -9,7 +9,7 @@ func TestOnlyTheVeryDefinitionThatWasVerifiedIsSparedItsFoundersSignatures(t *te
 	path := filepath.Join(t.TempDir(), "pool.json")
 	reload := func(d PoolDefinition, verified Digest) error {
 		must(0, Save(path, d))
-		_, err := ReloadPoolDefinition(path, func(pool Digest) bool { return pool == verified })
+		_, _, err := ReloadPoolDefinition(path, func(pool Digest) bool { return pool == verified })
 		return err
 	}
 	sound, damaged := signedSamples("").definition, signedSamples("").definition

@@ -86,7 +86,7 @@ func checkSlotsStay(dir string, contents *sharedb.Contents, earlier, record mani
 	}
 	undefined := maps.Clone(held)
 	for _, pool := range pools {
-		id, theirs := pool.ID(), pool.SpecWithGenesis(spec.GenesisTime)
+		id, theirs := pool.id, pool.SpecWithGenesis(spec.GenesisTime)
 		if delete(undefined, id); held[id] && !theirs.CountsSlotsLike(spec) {
 			return fmt.Errorf("this operator has shares of pool %q, whose chain spec has %s. To sign by one that has %s could get them slashed. "+
 				"Run `splitkey chain-spec confirm` with a node that agrees with the pool. If the pool is wrong, make a new operator",

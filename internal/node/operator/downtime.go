@@ -92,6 +92,7 @@ func (o *operator) checkNoShareStops() error {
 
 type storedPool struct {
 	manifest.PoolDefinition
+	id   manifest.Digest
 	path string
 }
 
@@ -107,8 +108,8 @@ func definitionsIn(dir string, held map[manifest.Digest]bool) (pools []storedPoo
 		if filepath.Ext(strings.TrimSuffix(path, logkeeper.StoppedSuffix)) != ".json" {
 			continue
 		}
-		if definition, err := manifest.ReloadPoolDefinition(path, func(id manifest.Digest) bool { return held[id] }); err == nil {
-			pools = append(pools, storedPool{definition, path})
+		if definition, id, err := manifest.ReloadPoolDefinition(path, func(id manifest.Digest) bool { return held[id] }); err == nil {
+			pools = append(pools, storedPool{definition, id, path})
 		}
 	}
 	return pools, nil
