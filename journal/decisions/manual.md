@@ -32,7 +32,7 @@ The five pages that took the thirteen's place have about 11,000 words.
 ## The second cut
 
 By 2027-01-10 each fix had added its sentence, and the pages had 37,550 words. A reviewer said that they read like a list of fixes.
-The seven pages for pools and operators went from 19,360 words to about 13,900.
+The seven pages for pools and operators went from 19,360 words to about 14,000.
 
 | Option | Verdict |
 |---|---|
@@ -40,5 +40,5 @@ The seven pages for pools and operators went from 19,360 words to about 13,900.
 | Drop the special cases | They are promises, and tests hold us to them |
 | **Keep the task and its warnings in the page, and give each special case to the command that has it** | Chosen. A reader meets it in `--help` and in the reference, and whoever changes the command sees it |
 
-So about 2,000 of those words have moved into the reference, and have not gone. Another 600, on how the accounts judge their nodes and on which files of other tools were read, are now in this journal.
+So about 2,400 of those words have moved into the reference, and have not gone. Another 650, on how the accounts judge their nodes and on which files of other tools were read, are now in this journal.
 The price is a long help for `pool migrate` and `pool report`. Each warning about slashing or lost money stayed beside its step.
