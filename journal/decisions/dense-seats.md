@@ -2,7 +2,7 @@
 
 **2027-01-10 · holds**
 
-**Result:** At 500,000 seats the p99 fell from 1,976 to 1,477 ms, the peak from 1,291 to 977 MiB, and a restart takes 9.9 s. The targets of 1,000 ms and 512 MiB are **missed**. With every duty on, no gain was shown.
+**Result:** At 500,000 seats the p99 fell from 1,976 ms to 1,150 to 1,263, the peak from 1,291 MiB to 902 to 915, and a restart takes 9.5 to 10.9 s. The targets of 1,000 ms and 512 MiB are **missed**, and that of 10 s in two runs of three. With every duty on, no gain was shown.
 
 ## The problem
 
@@ -103,7 +103,19 @@ Two maps of all keys are gone, three scans unpack no row, and the heap may doubl
 
 ## Measured
 
-`bench/seat.sh`, on four cores with IFMA of a machine whose load was about 90. `3fefb753` and this change ran in turn. Every possible duty landed.
+On 32 cores with no IFMA that ran nothing else, at about `8b56eb71`. Every possible duty landed. The host's waiting times were not kept.
+
+| | Seed 9820 | 9821 | 9822 | Target |
+|---|---|---|---|---|
+| leviathan, cut to 5 slots: p99, ms | 1,263 | 1,150 | 1,184 | 1,000: **missed** |
+| its peak, MiB | 914 | 915 | 902 | 512: **missed** |
+| from its kill until it has started, s; 3.6 to 4.2 of that is the kill | 10.9 | 9.5 | 10.2 | 10: **missed** twice |
+| CPU for a seat's duty, as a ratio to `3fefb753`: the whale | 0.45 | 0.39 | 0.44 | a third: **missed** |
+| the same in fixed committees | 0.60 | 0.57 | 0.66 | a half: **missed** |
+
+One earlier run there, of 7 slots with seed 9804, had a p99 of 1,477 ms, a peak of 977 MiB and a restart of 9.9 s.
+
+Before those, `bench/seat.sh` ran on four cores with IFMA of a machine whose load was about 90. `3fefb753` and this change ran in turn. Every possible duty landed.
 
 | µs for a seat's duty | Seeds | `3fefb753` | Now | Ratio |
 |---|---|---|---|---|

@@ -1,8 +1,179 @@
 # Figures of earlier commits
 
-**2027-01-08 · commits 21a2ca4 to 83368aaf · superseded by [docs/performance.md](../../docs/performance.md)**
+**2027-01-10 · commits 21a2ca4 to 9c2a9575 · superseded by [docs/performance.md](../../docs/performance.md)**
 
-These sections stood in that page until `4037640c`, and the first until `83368aaf`. "Now" and "present" mean the commit that a section names.
+These sections stood in that page until `4037640c`, and the first two until the commits that they name. "Now" and "present" mean the commit that a section names.
+
+## The page at 9c2a9575
+
+Unless stated, figures are from AMD EPYC virtual machines: a *large* one with 32 cores and no AVX-512 IFMA, or a *small* share of four or five cores on a busy one with IFMA.
+Scenarios run real operator processes on a simulated chain:
+
+    make build
+    bin/devnet run scenarios/storm.yaml --out /tmp/run --seed 9841 --keys dealer --no-partials
+
+*CPU a duty* is that of all operators, with idle time, the lab's liars and its simulated delays.
+
+### Storm
+
+`scenarios/storm.yaml` has 600 operators and 40,000 validators on three continents, with liars, crashes and partitions. Each cell has three runs of its first 8 slots on the large machine, with seeds 9841 to 9843. Every eligible duty landed, on the right head.
+Its liars also meet in some committees, beyond the promise: the chain slashed 4 or 5 of those validators in each run.
+
+| | Measured | v0.3.1, in turn | Target |
+|---|---|---|---|
+| [stressed](../../docs/testing.md#read-the-result) p99, ms | 559, 547, 642 | 688, 617, 687 | 540: **missed** |
+| stressed p50, ms | 301, 290, 320 | 358, 366, 413 | 280: **missed** |
+| CPU a duty, ms | 22.3, 21.9, 25.0 | 23.4, 23.0, 23.9 | 14: **missed** |
+| possible duties missed, of about 9,720 | 6, 15, 0 | 4, 18, 3 | under 1% |
+| largest honest operator, MiB | 95, 100, 97 | 98, 96, 96 | |
+| the cores' wait for their host, s | 47, 9, 220 | 53, 33, 39 | |
+
+Storm restores six disks from copies taken 1.2 s into the epoch. If the epoch's first block came later, a copy has no epoch plan, and its operator needs 2f + 1 other members to confirm one.
+Beside f liars it cannot get that, so those committees may miss that epoch's attestation.
+
+### Calm
+
+`scenarios/calm.yaml` has no faults. Cut to 111 operators, 7,400 validators and 6 slots of 5 s, it ran on six shared cores with IFMA off, and seeds 9831 to 9833. Every duty landed.
+
+| | Measured | v0.3.1, in turn | Target |
+|---|---|---|---|
+| CPU a duty, ms | 6.5, 6.8, 6.7 | 6.2, 9.2, 5.0 | 0.7 times: **missed** |
+| p99, ms | 265, 285, 296 | 194, 340, 155 | |
+| largest operator, MiB | 48, 49, 48 | 44, 45, 45 | 35: **missed** |
+
+**A real start takes 256 MiB more for a moment**, to open the vault. An operator keeps a link of about 35 KiB to each peer, so fewer distinct committees make it cheaper.
+
+`go test ./internal/lab/virtual -run TheBudgetOf -v` counts a duty's frames, fsyncs and allocations, and an idle operator's wakings. It fails when they grow.
+
+### Large operators
+
+`scenarios/bench/leviathan.yaml` gives one operator 500,000 seats and two cores, beside a liar. It ran once on the large machine, cut to 7 slots, with a kill of that operator in the fifth, and with seed 9804. Every possible duty landed.
+
+| | Measured | Target |
+|---|---|---|
+| p99, ms | 1,477 | 1,000: **missed** |
+| that operator's peak, MiB | 977 | 512: **missed** |
+| from its kill until it has started again, s | 9.9 | 10 |
+
+So give such an operator four cores and 2 GiB. Keys from a DKG take some 200 MiB more: `go test ./internal/keys/sharedb -run XXX -bench Large -seats 100000` measures their table.
+A large heap gets room for a slot's garbage, which is collected after the deadline. After a slot in which 64 duties fail, it **may take 2.5 times its size** for 64 slots. `GOMEMLIMIT` sets your own bound, but a tight one costs duties.
+
+`bench/seat.sh SCENARIO SEED` gives operator 1's CPU for a seat's duty. Each ratio is to v0.3.1 on the same seed.
+
+| In `scenarios/bench` | µs | Ratio | Target |
+|---|---|---|---|
+| `fixed-committees.yaml`, cut to 8 slots, on the small machine | 114, 60, 47 | 0.64, 0.35, 0.69 | 0.5: **missed** |
+| `dense-all-duties.yaml` with `--keys dkg`, on the small machine | 567, 394, 468 | 1.18, 0.94, 0.74 | |
+
+The small machine landed every duty of 90,000 validators among 75 operators, and missed a quarter of the first slot's with 125,000 (`bench/sizes.sh` repeats such runs). So the target of 2,500,000 on 32 cores is **missed**.
+
+| Medians of three, on one small-machine core, µs | Plain | IFMA |
+|---|---|---|
+| each of 64 partials | 40 | 13 |
+| one signature's check | 951 | 449 |
+| each of 64 checks | 103 | 59 |
+
+The command is `go test ./internal/base/tbls -run XXX -bench Duty`.
+
+### Large blocks
+
+`scenarios/home.yaml`, cut to 16 slots and 160 validators, ran once on three shared cores with seed 8801. Every block landed.
+
+| After a build of 1,100 ms | p50, ms | Slowest, ms |
+|---|---|---|
+| 21 blobs, 20 Mbit/s | 1,903 | 2,991 |
+| the same under Gloas | 1,873 | 2,243 |
+
+### Large pools
+
+    go run ./bench/scale -validators 400000 -real 0 -rows status,page,plan,add,newcomer
+    go run ./bench/scale -validators 0 -rows create,replace,refresh,import
+
+The first simulates 2,000 operators for real commands. The second runs five real operators with epochs of 8 s, and includes the waits for finality. Each ran once on the small machine, and a repeated step shows its worst.
+
+| | Time, s | Memory, MiB |
+|---|---|---|
+| `pool plan` of 1,000 more, in a pool of 400,000 | 3.8 | 556 |
+| an operator's restart in that pool | 1.3 | 286, then 37 |
+| `pool create` of 3,750 | 63 | 467 |
+| `pool replace` of 3,000 seats | 109 | 421 |
+| `pool import` of 10,000, with a cheap key derivation | 126 | 359 |
+
+These ran five or six times in that pool, on the small machine while it was overloaded. Both targets are **missed**.
+
+| | Time, s | Memory, MiB | Target |
+|---|---|---|---|
+| `pool status`, while Izar is far off | 7.6 to 16.6 | 550 | 3 s and 500 MiB |
+| a new operator's start; it takes over twice the CPU without IFMA | 22 to 38 | 291 | 15 s |
+
+On three slower cores, `pool waves` took 9 s for committees with no colours.
+
+An scrypt keystore takes 256 MiB more on each core, on 16 cores at most.
+
+### Upgrades
+
+    SLOT_MS=6000 SLOTS_PER_EPOCH=8 bench/upgrade.sh runs/upgrade 96 2000 OLD
+
+In one run on three cores of a Xeon, 96 operators went from v0.3.1's programs in `OLD` to these in four waves of two epochs each. All 20,013 duties landed. A second run, on overloaded cores, missed 8: during a wave, a committee of four has no spare member. `make upgrade` runs 600.
+
+A pool of 600 operators and 40,000 validators with neither colours nor labels gets 88 or 89 waves (`go test ./internal/pool/placement -run XXX -bench OldPool -benchtime 1x`).
+
+### Restarts
+
+`make restarts` kills 30 operators with 2,000 validators. These shares of the possible duties landed, in one run on the small machine:
+
+| Each kill hits | Five epochs without finality | With finality |
+|---|---|---|
+| only the worker | all | all |
+| the machine, with a TPM | all | 93.0% |
+| the machine, with no TPM | 66.2% | 93.0% |
+
+With `SEED=603 bench/mass-restart.sh 50 200`, every operator restarted in mid-epoch, and every possible duty landed. Each took 216 ms of CPU among 50 operators, and 575 ms among 200.
+
+`bench/tenfold.sh 667` has 66,667 validators, liars, a region's outage and a restart of all. It ran on the large machine with seeds 9791 to 9793, and then with `SLOTS=40 RESTART=29`. Every possible duty landed. The third run exited 1, since the lab's kills came late.
+
+| | Measured | Target |
+|---|---|---|
+| stressed p99, ms | 874, 927, 1,075; 889 | 1,000: **missed** once |
+| attestations of the slot after the restart | 42%, 91%, 47%; 95% | half: **missed** twice |
+| the cores' wait for their host, s | 180, 44, 102; 29 | |
+
+### Grey failures
+
+`go run ./bench/grey --seed N gloas izar`, in virtual time, summed over the seeds 100 and 101: 24 uneven operators, each in some [grey fault](../../docs/testing.md#grey-failures) for 3% of the time. The target is a quarter of what plain clients lose. So few losses vary much from seed to seed.
+
+| Lost | Blocks of 4,096 | Attestations of 8,192 | Income |
+|---|---|---|---|
+| Gloas; plain clients | 0; 70.3 | 5; 78.1 | 0.09%; 1.79% |
+| Izar; plain clients | 5; 69.3 | 3; 69.0 | 0.08%; 1.64% |
+
+### 400,000 validators
+
+`scenarios/bench/tenfold.yaml` has 2,000 operators, liars, a region's outage and a restart of all. It ran on [several machines](../../docs/testing.md#several-machines) of four cores, beside one of eight for the chain, once with each kind of keys. Their processors and networks vary.
+
+| | A dealer's keys, 200 machines | A DKG, 150 machines |
+|---|---|---|
+| making the keys | | 28 minutes |
+| possible duties landed | 99.95% of 347,343 | **51%**: the chain's machine was starved |
+| stressed p50; p99, ms | 477; 942 | |
+| the outage cost | the 27% of attestations that had no quorum, and no slot after it | |
+| the restart cost | one slot | |
+
+### Other figures
+
+| Command | Measured |
+|---|---|
+| `bench/starve.sh 50`, three runs on the large machine: storm with a stall of all operators, and 50 busy loops a core for three slots | 124, 138 and 281 of 8,757 duties were missed, with those that no program could land; v0.3.1 missed 140, 200 and 195. The next slot was as ever |
+| `bench/pipe.sh`: 130 operators start on two sides of a pipe of 1 Mbit/s | their 3,000 links take 102 s. With `MBIT=2 NEEDS=2`, 99.9% are up when first needed |
+| `bench/ceremony.sh`, on the small machine | a leanXMSS key grows by 92 leaves a second at 1 Gbit/s |
+| the same with `-round-trip 100ms`, on three shared cores | 71 leaves a second |
+| such a ceremony in virtual time, at 20 Mbit/s and 100 ms, with 1,024 leaves | 1.96 to 2.02 leaves a second, of the link's 2.09; 0.87 with 1% loss |
+| `go test ./internal/base/xmss -bench Grind` | a leanXMSS randomizer takes 4.7 ms, or 20 ms without AVX-512 |
+| `scenarios/bench/izar-wait.yaml`, the worst of three seeds on four shared cores | p50 267 ms, p99 534 ms and 39 ms of CPU a duty; with BLS, 205, 503 and 16 |
+| `scenarios/bench/heze-large.yaml`, once on three shared cores | across Gloas and Heze with a liar, kills and an old disk, every eligible duty landed, but 98.45% of the possible ones: 99% is **missed** |
+| `make contracts` | a record of 400 bytes takes 51,067 gas under Osaka, and 66,312 under Amsterdam; one claim takes 50,084 and 132,104 |
+
+`make bench` runs further benchmarks and draws plots. It has not run on this release.
 
 ## The page at 83368aaf
 
