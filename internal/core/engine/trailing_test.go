@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/core/qbft"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // trail is a committee of four whose nodes build large blocks of their own in 100 ms, in proposalSlot and in laterSlot.
@@ -120,6 +122,77 @@ func TestAFalseEnvelopeThatTrailsIsNotPublished(t *testing.T) {
 	}
 	if g.block(proposalSlot); len(g.submissionsOf(duty.KindEnvelope, proposalSlot)) > 0 {
 		t.Error("an envelope was published")
+	}
+}
+
+// forge has the first leader propose a block whose envelope is another block's, and send nothing else for that slot's block.
+// The warned have its whole body before the proposal, and the others half a second later. Only the bound get its Prepare.
+func (g *trail) forge(warned, bound []cluster.OperatorID) {
+	liar, honest := g.leaders[0], g.intercept
+	id := wire.InstanceOf(g.committee(), duty.Duty{Kind: duty.KindProposal, Slot: proposalSlot})
+	send := func(after time.Duration, to cluster.OperatorID, f wire.Frame) {
+		at := g.now.Add(after)
+		g.delayed[at] = append(g.delayed[at], func() { g.post(to, engine.Received{From: liar, Frame: wire.Encode(at, f)}) })
+	}
+	g.intercept = func(m *member, action engine.Action) bool {
+		if a, sends := action.(engine.Send); sends && m.Self == liar {
+			frame, _, _ := wire.Decode(a.Frame)
+			if f, ok := frame.(wire.TaskFrame); ok && f.About() == id {
+				return true
+			}
+		}
+		a, fetches := action.(engine.Fetch)
+		if !fetches || m.Self != liar || a.Query.Kind != id.Kind || a.Query.Slot != id.Slot {
+			return honest(m, action)
+		}
+		block := offeredBlock(g.gloasNetwork, a.Query, liar, duty.Offer{SelfBuilt: true})
+		body, root := slices.Clone(block.Bytes()), block.Message().Root()
+		body[bytes.Index(body, root[:])]++
+		forged, err := duty.ParseBody(id.Kind, body)
+		if err != nil {
+			g.t.Fatal(err)
+		}
+		outline := forged.Outline().Bytes()
+		for _, to := range g.leaders[1:] {
+			for index, piece := range slices.Collect(slices.Chunk(body, wire.MaxPiece)) {
+				wait := 150 * time.Millisecond
+				if index > 0 && !slices.Contains(warned, to) {
+					wait = 700 * time.Millisecond
+				}
+				send(wait, to, &wire.Piece{Instance: id, BodySize: uint32(len(body)), Index: uint32(index), Bytes: piece})
+			}
+			send(200*time.Millisecond, to, &wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.Propose, Round: 1, Value: outline}})
+			if slices.Contains(bound, to) {
+				send(200*time.Millisecond, to, &wire.Consensus{Instance: id, Message: qbft.Message{Type: qbft.Prepare, Round: 1, Digest: qbft.DigestOf(outline)}})
+			}
+		}
+		return true
+	}
+}
+
+func TestAFalseEnvelopeThatComesBetweenTheVotesCostsNoBlock(t *testing.T) {
+	g := newTrail(t, 0)
+	g.forge(g.leaders[3:], g.leaders[1:2])
+	if block, _ := g.block(proposalSlot); block.into > 2*time.Second || len(g.submissionsOf(duty.KindEnvelope, proposalSlot)) > 0 {
+		t.Errorf("the block came after %v, with %d envelopes", block.into, len(g.submissionsOf(duty.KindEnvelope, proposalSlot)))
+	}
+}
+
+func TestAFalseEnvelopeCostsNoBlockBesideAnEarlierRelease(t *testing.T) {
+	known.Bug(t, "M2701", "slot 81 has no block")
+	g := newTrail(t, 0)
+	g.earlier = g.leaders[3]
+	g.forge(g.leaders[3:], g.leaders[1:2])
+	g.block(proposalSlot)
+}
+
+func TestALeaderWhoseFalseEnvelopeComesFirstGetsNoVoteAndIsPassedOver(t *testing.T) {
+	g := newTrail(t, 0)
+	g.forge(g.leaders, g.leaders)
+	for _, s := range []duty.Slot{proposalSlot, laterSlot} {
+		if _, builder := g.block(s); builder == g.leaders[0] {
+			t.Errorf("its block of slot %d was signed", s)
+		}
 	}
 }
 

@@ -127,9 +127,10 @@ func (m *Machine) HearOfBody(from cluster.OperatorID, frame wire.TaskFrame, sent
 func (m *Machine) Verdict(encoded []byte) qbft.Verdict {
 	value, err := m.Check(encoded)
 	outline, outlined := value.(duty.Outline)
+	var ofEnvelope error
 	if err == nil && outlined {
-		if err = m.checkBody(outline); err != nil && m.body.Trails(outline) {
-			return m.Withhold(qbft.Barred, err) // others may have voted before its envelope came, and all must sign what is decided
+		if err = m.checkBody(outline); m.body.Trails(outline) {
+			ofEnvelope, err = err, nil
 		}
 	}
 	if err != nil {
@@ -138,6 +139,9 @@ func (m *Machine) Verdict(encoded []byte) qbft.Verdict {
 	switch why, _ := m.objection(value); {
 	case m.parents.isStale(value):
 		return m.Withhold(qbft.Barred, errStaleParent)
+	case ofEnvelope != nil:
+		// Others may have voted before it came, and bound each later leader. It then costs what a withheld one does.
+		return m.Withhold(qbft.Hearsay, ofEnvelope)
 	case why != nil:
 		return m.Withhold(qbft.Hearsay, why)
 	case m.parents.doubts(value):

@@ -211,7 +211,7 @@ func (m *Machine) noteBadBlock() {
 		return
 	}
 	outline, hasBid := m.ValueOf(m.Consensus.Proposal()).(*duty.BidOutline)
-	flawed := hasBid && (m.flawOfForm(outline) != nil || m.appraiser != nil && m.appraiser.findsFlaw(outline))
+	flawed := hasBid && (cmp.Or(m.flawOfForm(outline), m.checkBody(outline)) != nil || m.appraiser != nil && m.appraiser.findsFlaw(outline))
 	if progress.Hopeless || flawed {
 		m.history.badBlockIn[leader] = m.ID.Slot
 	}
