@@ -1,0 +1,24 @@
+# Envelopes that trail. The liar's own does not fit its block, and comes to each member at another moment of the votes.
+# Honest members forgive a bad leader when they restart, so they do that often.
+play:
+  tricks: {4: [false_envelopes]}
+validators: 16
+operators: 4
+committee_sizes: {4: 1}
+slots: 48
+slot_ms: 6000
+slots_per_epoch: 8
+ethereum_times: true
+own_blocks: true
+orphan_old_parents: true
+preparation: true
+gloas_epoch: 0
+block_ms: [300, 1000]
+proposal_share: 0.9
+block_kb: 64
+blobs: 3
+build_ms: 100
+network: {rtt_ms: [[6, 60], [60, 6]], jitter_ms: 10}
+events:
+  - {at: 0, who: {ids: [4]}, do: lie, how: repeat_packets}
+  - {at: 3.7, for: 0.05, every: 8, who: {ids: [1, 2, 3]}, do: kill, only: worker}
