@@ -3,6 +3,7 @@ package slashing
 import (
 	"slices"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -66,9 +67,9 @@ func (s *Store) stageAhead(e entry, slot duty.Slot) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	if s.ahead == nil || s.aheadFor != slot {
-		s.ahead, s.aheadFor = map[entry]bool{}, slot
+		s.ahead, s.aheadFor = map[tbls.PublicKey]entry{}, slot
 	}
-	if merged := s.table.find(e.validator).with(e); !s.ahead[merged] {
-		s.ahead[merged], s.staged = true, append(s.staged, merged)
+	if merged := s.table.find(e.validator).with(e); s.ahead[e.validator] != merged {
+		s.ahead[e.validator], s.staged = merged, append(s.staged, merged)
 	}
 }

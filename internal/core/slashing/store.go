@@ -41,7 +41,7 @@ type Store struct {
 	staged   []entry
 	spare    []entry // the last that were taken, whose memory staged takes in turn
 	stamping stamping
-	ahead    map[entry]bool // staged or in the log, though the table may lack them: see ahead.go
+	ahead    map[tbls.PublicKey]entry // a key's last in the log or staged, which the table may lack: see ahead.go
 	aheadFor duty.Slot
 
 	writer  sync.Mutex // taken before memory
@@ -193,8 +193,9 @@ func (s *Store) stage(e entry) {
 }
 
 func (s *Store) stageLocked(e entry) {
-	if merged, changed := s.table.merge(e); changed && !s.ahead[merged] {
+	if merged, changed := s.table.merge(e); changed && s.ahead[e.validator] != merged {
 		s.staged = append(s.staged, merged)
+		delete(s.ahead, e.validator)
 	}
 }
 
