@@ -20,13 +20,12 @@ def prepare(o):
         subprocess.run([HERE + "/build-liar", o.out + "/liar"], check=True), shutil.copytree(o.bin, o.out + "/bin")
     os.makedirs(o.out + "/live", exist_ok=True)  # in memory, since a busy disk would cost duties in such short slots
     subprocess.run(["mount", "-t", "tmpfs", "live", o.out + "/live"], check=True)
-    return os.environ | dict(SPLITKEY_BIN=o.out + "/bin", SPLITKEY_LIAR_BIN=o.out + "/liar", SPLITKEY_OLD_BIN=o.v020, SPLITKEY_V030_BIN=o.v030, SPLITKEY_V3_BIN=o.v030, PYTHONDONTWRITEBYTECODE="1")
+    return os.environ | dict(SPLITKEY_BIN=o.out + "/bin", SPLITKEY_LIAR_BIN=o.out + "/liar", SPLITKEY_OLD_BIN=o.v020, SPLITKEY_V031_BIN=o.v031, PYTHONDONTWRITEBYTECODE="1")
 
 
 def start(name, o, env):
     program, *args = JOBS[name].command.replace("DRIVER", HERE).replace("OUT", f"{o.out}/live/{name}").split()
-    if "/" in program:
-        env = env | dict(TMPDIR=o.out + "/live") | (dict(SPLITKEY_OLD_BIN=o.v030) if re.search("/(orders|fixes-checks)/", program) else {})
+    args = [getattr(o, word.lower()) if re.fullmatch(r"V0\d\d", word) else word for word in args]
     command = [*ALONE, sys.executable, "-u", os.path.join(HERE, program), *args]
     return subprocess.Popen(command, env=env, stdin=subprocess.DEVNULL, stdout=open(f"{o.out}/{name}.out", "w"), stderr=subprocess.STDOUT)
 
@@ -62,14 +61,14 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=os.path.abspath, help="a job that has output here already is not run again")
     parser.add_argument("--bin", type=os.path.abspath, default="bin", help="the programs to test, which must be built from this checkout")
-    parser.add_argument("--v030", type=os.path.abspath, default="bin-v0.3.0", help="the programs of v0.3.0")
-    parser.add_argument("--v020", type=os.path.abspath, default="bin-v0.2.0", help="the programs of v0.2.0")
+    for release in "v0.1.0", "v0.2.0", "v0.3.0", "v0.3.1":
+        parser.add_argument("--" + release.replace(".", ""), type=os.path.abspath, default="bin-" + release, help="the programs of " + release)
     parser.add_argument("--commit", help="that of the programs, for the title; by default HEAD")
     parser.add_argument("--only", default="", help="a regular expression for the jobs' names")
     parser.add_argument("--cores", type=float, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--minutes", type=float, default=24, help="no job runs past that")
     options = parser.parse_args()
-    for folder in options.bin, options.v030, options.v020:
+    for folder in options.bin, options.v010, options.v020, options.v030, options.v031:
         os.path.exists(folder + "/splitkey") or parser.error(folder + " has no splitkey")
     if not os.environ.get("IN_OWN_MOUNTS"):
         os.execvpe("unshare", ["unshare", "--mount", sys.executable, *sys.argv], os.environ | dict(IN_OWN_MOUNTS="1"))

@@ -28,7 +28,7 @@ def rolling(w, in_place=False):
     """Three of six run v0.3.0, and upgrade one by one while the pool refreshes keys."""
     old, done = w.found(6)[:3], threading.Event()
     for o in w.operators.values():
-        o.stop(), os.mkdir(folder := w.path(o.name + "-bin")), shutil.copy((V030 if o in old else BIN) + "/splitkey", folder)
+        o.stop(), os.mkdir(folder := w.path(o.name + "-bin")), shutil.copy((V031 if o in old else BIN) + "/splitkey", folder)
         o.bin = folder
         o.start()
     keys = w.create(24)
@@ -105,4 +105,4 @@ def orders(w):
 
 
 if __name__ == "__main__":
-    tour(globals(), dict(rolling=dict(bin=V030), in_place=dict(bin=V030), relays=dict(chain_flags=("--all-duties",)), orders=dict(slot=1)))
+    tour(globals(), dict(rolling=dict(bin=V031), in_place=dict(bin=V031), relays=dict(chain_flags=("--all-duties",)), orders=dict(slot=1)))

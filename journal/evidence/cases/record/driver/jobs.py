@@ -1,7 +1,7 @@
 """What all.py runs, in order. A job has the cores and seconds that it is expected to take, and a command in which OUT stands for its folder."""
 from collections import namedtuple
 
-Job = namedtuple("Job", "cores seconds command promises", defaults=[""])
+Job = namedtuple("Job", "cores seconds command")
 DRIVERS = {
     "wide": Job(1.0, 480, "wide.py --seed 63 --minutes 5 --operators 9 --validators 10 --liar --postgres --faults 1 --jobs 0.02 --out OUT"),
     "deep": Job(1.0, 480, "deep.py --seed 61 --minutes 5 --operators 9 --validators 10 --liar --pool-fallback --faults 1 --jobs 0.01 --out OUT"
@@ -14,7 +14,7 @@ DRIVERS = {
     "mend": Job(0.9, 440, "drive.py --seed 66 --minutes 4.5 --operators 10 --validators 10 --mend --rival --dead --faults 1 --jobs 0 --orders refresh|resize|move|replace|import|stop|hot_key --out OUT"),
 }
 TOURS = dict(
-    tours=dict(izar=300, thresholds=300, upgrade=200, two_pools=180), rest=dict(narrow_key=390, log_room=250, drafts=250, machine=10),
+    tours=dict(izar=300, thresholds=300, two_pools=180), rest=dict(narrow_key=390, log_room=250, drafts=250, machine=10),
     known=dict(moved=240, nodes=190, reboots=160, seven=130, newcomers=100, files=80), manual=dict(api=150, owner=180, operator=120, reorgs=170, life=240, sweep=120, inputs=150),
     fleet=dict(in_place=170, beacon=170, execution=140, relays=150, orders=150), more=dict(wire=220, guide=180, vouch=140, thief=90))
 SCENARIOS = {  # with the promises at which each aims

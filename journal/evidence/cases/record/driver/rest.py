@@ -85,14 +85,14 @@ def drafts(w):
         if drafted["error"] != "needs_guardian":
             show(drafted)
             continue
-        must(w.pool("sign", draft, "--yes", guardian=True, bin=[V030, BIN][i % 2]))
+        must(w.pool("sign", draft, "--yes", guardian=True, bin=[V031, BIN][i % 2]))
         works(w, "P151 P80", applied := w.pool("apply", draft, *args[2:] * (args[0] == "exit"), bin=BIN)), print("  ", args[0], applied["doc"])
         if args[0] in ("top-up", "settings", "delegate", "import", "move", "exit", "stop"):
             works(w, "P151 P81", again := w.pool(*args, bin=BIN)), print("  ", again["doc"])
     print(must(w.pool("settings", "list", bin=BIN)))
 
 
-TOURS = dict(log_room=dict(slot=1), machine={}, drafts=dict(slot=1, bin=V030), narrow_key=dict(chain_flags=("--izar-after", "56")))
+TOURS = dict(log_room=dict(slot=1), machine={}, drafts=dict(slot=1, bin=V031), narrow_key=dict(chain_flags=("--izar-after", "56")))
 
 if __name__ == "__main__":
     world = World(sys.argv[2], **TOURS[sys.argv[1]])

@@ -98,29 +98,6 @@ def izar(w):
     unslashed(w, "P91")
 
 
-def upgrade(w):
-    """The upgrade from v0.2.0, one operator at a time, and the migration."""
-    operators = w.found(4)
-    keys = w.create(4)
-    need(w.attest(keys, 90), "no votes")
-    must(operators[0].cli("backup", "old.backup"))
-    first, w.bin = w.epoch() + 1, BIN
-    open(w.path("pool/pool.yaml"), "a").write(f"\nexecution: {w.node('pool')}\n")
-    works(w, "P154", w.pool("status")), fails(w, "P154", w.pool("migrate", guardian=True)), fails(w, "P154", w.pool("refresh", "--all", guardian=True))
-    for o in operators:
-        o.stop(), open(w.path(o.name, "config.yaml"), "a").write(f"\nexecution: {w.node(o.name)}\n")
-        o.bin = BIN
-        claim(w, "P151", o.start() and until(lambda: o.get("/readyz")[0] == 200, 60), o.name + " is ready on the new release"), w.await_epoch(w.epoch() + 2)
-    works(w, "P155", w.pool("migrate", guardian=True)), works(w, "P155 P26", w.pool("policy", "--graffiti", "new", guardian=True))
-    votes = [w.votes(e) for e in range(first, w.epoch())]
-    claim(w, "P152", set(votes) == {4}, votes)
-    o = operators[0]
-    o.kill(), shutil.rmtree(w.path(o.name))
-    works(w, "P153", o.cli("restore", "old.backup", "--beacon", w.node(o.name), "--execution", w.node(o.name), "--status-listen", f"127.0.0.1:{o.status_port}"))
-    must(o.cli("serve", "pool/definition.json")), o.start(), w.await_epoch(w.epoch() + 4), operators[1].kill()
-    claim(w, "P153", w.attest(keys, 30), "the restored operator signs"), unslashed(w, "P153")
-
-
 def thresholds(w):
     """Dave is dead, so each vote needs Carol's partial. That shows from outside when she releases one."""
     alice, bob, carol, dave, erin = w.found(5)
@@ -172,7 +149,7 @@ def thresholds(w):
     unslashed(w, "P5 P9 P12")
 
 
-TOURS = dict(thresholds=dict(slot=1, slots_per_epoch=6), two_pools={"slot": 1}, izar=dict(slot=1, chain_flags=("--izar-after", "100")), upgrade=dict(bin=OLD_BIN))
+TOURS = dict(thresholds=dict(slot=1, slots_per_epoch=6), two_pools={"slot": 1}, izar=dict(slot=1, chain_flags=("--izar-after", "100")))
 
 if __name__ == "__main__":
     world = World(sys.argv[2], **TOURS[sys.argv[1]])

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""wide.py on v0.3.0 ($SPLITKEY_V030_BIN). The operators upgrade one by one, and the pool halfway, in the middle of its orders and jobs."""
+"""wide.py on v0.3.1 ($SPLITKEY_V031_BIN). The operators upgrade one by one, and the pool halfway, in the middle of its orders and jobs."""
 from wide import *
 import drive, functools
 
 
 class Upgrade(Wide):
     def __init__(self, o):
-        drive.World = functools.partial(World, bin=V030)
+        drive.World = functools.partial(World, bin=V031)
         super().__init__(o)
         names = list(self.w.operators)
         self.left = names[:len(names) // 2] + ["server"] + names[len(names) // 2:]

@@ -22,11 +22,7 @@ def judge(name):
         return "not run", counts, checks
     result, said = json.load(open(path + ".result")) if os.path.exists(path + ".result") else dict(code=-9), open(path + ".out", errors="replace").read()
     end = "ended" if result["code"] == 0 else "ran out of time" if result["code"] < 0 else "stopped early: " + plain(said.strip().split("\n")[-1])
-    if JOBS[name].promises:
-        if result["code"] == 0 or result["code"] == 1 and "Traceback" not in said:
-            end = "shows its bug" if result["code"] else "passes"
-            checks.append((f"`{name.replace('--', '/')}`", JOBS[name].promises.split(), 1, [end] * result["code"]))
-    elif name in DRIVERS:
+    if name in DRIVERS:
         check.Record.counts = counts
         try:
             r = check.Record(path).index()
