@@ -8,6 +8,7 @@
 
 **Tried.** The members signed preferences for that epoch all the same, for their own nodes. The simulated nodes apply the draft's rules, and refused them with status 400. Still 4 of 8 blocks landed.
 
-**Can a program cure it?** Not while it keeps the promise that a block pays the pool's recipient. Only a node can build a payload, and the recipient is part of what that executes, so no member can change it afterwards. These nodes take a recipient only from preferences, which they refuse for that epoch. So each block that exists pays somebody else. The choice is between the block's consensus reward with its fees gone to an operator, and neither.
+**Can a program cure it?** The lost fees, no. Only a node can build a payload, and the recipient is part of what that executes, so no member can change it afterwards. These nodes take a recipient only from preferences, which they refuse for that epoch. So each block that exists pays somebody else.
+The lost block, yes, as a second reader found. The members could sign the block and never its envelope. The pool would then earn the consensus reward and nobody the fees, as when a leader withholds an envelope. That is a new rule for one epoch of a draft, and it must not let a liar cost the fees where another leader has a true block. It was not built.
 
 **Test.** `TestBlocksOfIzarsFirstEpochLandOnNodesThatIgnorePreparations`.

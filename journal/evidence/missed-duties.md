@@ -23,15 +23,15 @@ The second reader is a model that wrote none of the arguments, and worked on pap
 | [M39](../bugs/M39.md), [M1162](../bugs/M1162.md) | left | the hops do not fit our rounds. No cure is known, and nothing rules one out |
 | [M25](../bugs/M25.md), [M161](../bugs/M161.md) | curable, left | each takes a new rule of the log |
 
-These are about blocks. The verdicts are those of their files, and had no second reading here.
+These are about blocks. The verdicts are those of their files, and had a second reading only where they say so.
 
 | Bug | Verdict | Why |
 |---|---|---|
 | [M4](../bugs/M4.md) | incurable where no copy fits; the rest left | before Gloas only |
 | [M27](../bugs/M27.md) | incurable past f + 1 steps; the marked case left | shorter turns lose other blocks, and another protocol was not built |
-| [M424](../bugs/M424.md) | incurable by us | the node builds for another address |
+| [M424](../bugs/M424.md) | the fees incurable; the block curable, left; second-read | the node builds for another address, but a block with no envelope pays nobody |
 | [M1160](../bugs/M1160.md), [M2320](../bugs/M2320.md) | **cured** by reserves where all four are up; the rest incurable in part | their files say what is left |
-| [M2340](../bugs/M2340.md) | incurable | a newer block that laggards lack looks like one whose data its proposer keeps back |
+| [M2340](../bugs/M2340.md) | curable, left; second-read | a newer block that laggards lack looks like one whose data is kept back, until they check the chain's votes for it |
 | [M200](../bugs/M200.md), [M95](../bugs/M95.md) | curable, left | receipts with a hash; offers with their signed bid |
 
 **No one design cures the five bugs of fallback nodes.** M1852 was a wrong order. M1161 fell once we asked whether a choice could land anything, and not which node is right. In M10, M68 and M943 both choices can land something, and the wrong one costs stake.
