@@ -86,3 +86,14 @@ The peak should now be the answer with the rewards, on top of 110 MB of summarie
 | no second glance in a single look | a real operator says `Changed` to the first question of a connection, so only the benchmark's crowd would gain |
 | the rewards as a stream, for about 60 MB | the doppelganger check shares that request, with its retries for an optimistic node |
 | a JSON reader of our own, for a fifth of the CPU | Argon2, 2,000 handshakes and the census would still take over 3 s. That target needs `pool status` to ask a running `pool serve` |
+
+## Measured again
+
+**All three targets are still missed.** At 64118c582, on three cores of an EPYC with IFMA that nothing else used, but which also answered for the chain and all operators:
+
+| | Wall, s | CPU, s | MiB |
+|---|---|---|---|
+| the status | 9.5; 12.3; 12.4 | 15.7; 19.8; 20.0 | 539; 534; 541 |
+| a newcomer | 32.8 | 76 | 281 |
+
+A status's 17 s in a profile were the accounts 3.6, the census 2.5, the collector 2.2, the handshakes 1.9, the second glance 1.1, the password 1.1 and the rewards 0.9. No cure of one of those comes near 3 s, so we built none. The live heap peaks at 370 MB while the rewards are read.

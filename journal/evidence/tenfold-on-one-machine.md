@@ -18,7 +18,7 @@ The targets are 99.9% of the possible duties, a stressed p99 under 1,000 ms, and
 
 - Seed 9793 failed the audit's rule on the record: the lab killed at least two operators 1.4 to 1.9 s after their time. We kept only its first three findings. Nothing was slashable.
 - The two slots after that first one, which [had been the slow tail](../decisions/dials-between-duties.md), now have a p99 of 654 to 932 ms, where they had 1,181 and 1,355. What is left over a second is the region's death and its return, with 953 to 1,345 ms. We did not trace those.
-- **The first slot is worse than in the short runs of that entry, and we do not know why.** Its shares rank just as the waits for the host do, and those were 2 to 4 s in the short runs. But the commits also differ, by the pacing of the start check's questions among much else.
+- The first slot's shares rank just as the waits for the host do. [Its cause](../decisions/a-restart-of-all.md) was a deadlock of operators whose lists of duties came late.
 - In the first run, most operators that missed a duty of that slot said that too few peers had told their clocks, or that none was heard. Over 200 could not read the pool's log in time from the one simulated chain.
 
 ## NAT, and a region's return
@@ -48,10 +48,16 @@ The earlier gap, of 1,098 against 1,100, is most likely a race. The region retur
 |---|---|
 | 600 operators, 40,000 validators, 16 slots an epoch, from v0.3.1 to defaf691, beside a load of 300 to 700 | **Failed.** It missed attestations from slot 6 on, with a median of 1 to 3.6 s. No wave had ended by slot 39, where we stopped it. The DKG took 533 s |
 | 96 operators, 2,000 validators, on four shared cores | Four waves, but **8 of 20,013 duties missed**, and one partial reached a peer 1.9 s after the deadline. So it exited 1 |
+| 600 operators, 10,000 validators, 6 s slots and 8 an epoch, from v0.3.1 to 9c2a9575, on 32 quiet cores | All 100,080 duties landed, but **the second wave never ended**: 44 of its 150 operators never heard yes. That was [M2800](../bugs/M2800.md) |
 
 Those eight were of one slot, just after the third wave's restart. Each committee had one restarted member, and operator 60 or 76, which had stood still for over a second. So a wave leaves a committee of four no spare member.
 One operator of that wave then heard yes only two epochs later, and so held up the fourth.
 
-This form has 600 operators at twice storm's duties a second, and should fit into 13 minutes:
+**The late partial was most likely the lab's.** Without real packets, the audit goes by the moment at which the receiver reads a partial, and excuses only the stalls that a scenario names. That run's record is gone. So we stopped two of 16 operators by hand, 11 times, from early in a slot until 1.9 s after its deadline.
+The audit then reported unsafe releases in the same words. Of 12,488 partials received, 13 were late. Each of those had a stopped receiver, and none a stopped sender. The audit stays as it is, since it errs towards failing.
 
-    SLOT_MS=6000 SLOTS_PER_EPOCH=8 bench/upgrade.sh runs/upgrade 600 10000 OLD
+In the quiet run of 600, the first wave heard yes in slots 10 to 12. Of the second, 91 did in slot 26, and 15 more by slot 34, once they had seen some validator attest again. So a wave can take three epochs.
+
+This form has 600 operators at twice storm's duties a second, and takes 13 minutes:
+
+    EPOCHS=13 SLOT_MS=6000 SLOTS_PER_EPOCH=8 bench/upgrade.sh runs/upgrade 600 10000 OLD
