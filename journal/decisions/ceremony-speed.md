@@ -65,3 +65,17 @@ member's single key is then the whole time. The bound keeps the rest from going.
 The prediction is the worst operator's link, processors or round trips, and the pool's copying of the tables in turn. With one
 member capped at 20 Mbit/s, it gave 34.9 hours, and a key of 512 leaves took 35.3 in proportion. It was not tried on a fast
 link, nor with many ceremonies at once. It does not know the pool's own link.
+
+## A pacer that a delay could stop
+
+`make izar` then failed twice: its eight ceremonies took 180 s, and registration had closed. **The wrong guess**, after the first failure, was that a busy machine had starved them. On cores of their own they took 120 s, mostly idle, and v0.3.1 took 70.
+
+The pacer took any period with a queue of 2 ms for a full link, and set its rate to what had been delivered. A meeting often sends only short messages for a while. One delay among those, by a stall or by another program, set a gigabit's rate to 32 KiB a second, which then grew by a sixteenth for each frame. The benchmarks have no such delays. `TestADelayAmongFewBytesIsNotTakenForTheLinksRate` saw 0.5% of the link used in the next second.
+
+| Cure | That test | Leaves a second at 20 Mbit/s; the queue's p99 |
+|---|---|---|
+| none | fails | 2.00, 1.99; 20 ms |
+| forget the rate after eight periods with room | fails, since a period then lasts a second | 1.95, 1.96; 31 ms |
+| **a queue counts only if the period delivered three quarters of the rate, or at first of a window** | passes | 2.02, 2.01, 2.01, 2.01; 21 ms |
+
+After 16 queues that do not count, the rate is unknown again, since the link may have slowed. At 1 Gbit/s and 100 ms, five cores made 74.7, 70.2 and 70.1 leaves a second.

@@ -17,6 +17,10 @@ const (
 	standingQueue = 2 * time.Millisecond
 	// mostGrowth, in each period, bounds the queue that builds before its receipts show it.
 	mostGrowth = 1.0 / 16
+	// leastUse is the part of the rate, or at first of a window, that a period must deliver for its queue to count as ours.
+	leastUse = 0.75
+	// mostDoubts is how many queues that are not ours we pass over. The link may have slowed, so its rate is then unknown again.
+	mostDoubts = 16
 	// leastRate, in bytes a second, lets a round trip have some frames.
 	leastRate = 32 << 10
 	// rateLife is for how long a connection that meets no queue keeps to the rate. On a full link each meets one all the time.
@@ -36,6 +40,7 @@ type Uplink struct {
 	rate     float64       // in bytes a second; zero until the link has been full
 	next     time.Time     // when the next frame is due
 	heldBack bool          // a frame has waited in this period
+	doubts   int           // the periods with a queue that was not ours, since the rate was last set
 	carried  int64         // all bytes that have had a receipt
 
 	// A period lasts a round trip.
@@ -129,12 +134,26 @@ func (u *Uplink) adapt(count int, w *window, now time.Time) {
 	if elapsed < u.length {
 		return
 	}
+	delivery := float64(u.delivered) / elapsed.Seconds()
 	switch {
 	case u.queue >= standingQueue && !u.hadLoss && elapsed < 2*u.length: // a rest shows nothing of the link
-		mend := float64(sharedTarget-u.queue) / float64(u.length+sharedTarget) / 2
-		u.rate = max(float64(u.delivered)/elapsed.Seconds()*(1+min(max(mend, -0.5), mostGrowth)), leastRate)
+		if u.isOurQueue(delivery, w) {
+			mend := float64(sharedTarget-u.queue) / float64(u.length+sharedTarget) / 2
+			u.rate, u.doubts = max(delivery*(1+min(max(mend, -0.5), mostGrowth)), leastRate), 0
+		} else if u.doubts++; u.doubts >= mostDoubts {
+			u.rate, u.doubts = 0, 0
+		}
 	case u.heldBack:
 		u.rate *= 1 + min(float64(sharedTarget)/float64(u.length+sharedTarget)/2, mostGrowth)
 	}
 	u.since, u.length, u.delivered, u.queue, u.heldBack, u.hadLoss = now, 0, 0, math.MaxInt64, false, false
+}
+
+// isOurQueue reports whether we have sent enough to cause the period's queue. A stall or another program can delay a few
+// bytes too, and what was delivered then says nothing of the link.
+func (u *Uplink) isOurQueue(delivery float64, w *window) bool {
+	if u.rate == 0 {
+		return u.queue >= sharedTarget && delivery*w.goal().Seconds() >= leastUse*float64(w.size)
+	}
+	return delivery >= leastUse*u.rate
 }

@@ -140,3 +140,36 @@ func TestOnePeersSlowReceiptsHoldUpNoOtherConnection(t *testing.T) {
 		})
 	}
 }
+
+// A meeting often sends only short messages for a while. A delay that those meet is somebody else's, or a stall.
+func TestADelayAmongFewBytesIsNotTakenForTheLinksRate(t *testing.T) {
+	for _, delay := range []time.Duration{4 * time.Millisecond, 20 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				line := &uplink.Uplink{Mbit: 100, Delay: 15 * time.Millisecond}
+				near, far := over(t, line)
+				sender, receiver := NewConn(near, 1), NewConn(far, 1)
+				go func() { _, _ = io.Copy(io.Discard, receiver.Stream(0)) }()
+				send := func(size int, length time.Duration, before func()) {
+					for zeros, began := make([]byte, size), time.Now(); time.Since(began) < length; {
+						before()
+						if _, err := sender.Stream(0).Write(zeros); err != nil {
+							t.Fatal(err)
+						}
+					}
+				}
+				send(64<<10, 3*time.Second, func() {})
+				send(100, time.Second, func() {
+					time.Sleep(delay + time.Millisecond)
+					line.Take(int(line.Mbit * 1e6 / 8 * 0.9 * delay.Seconds()))
+				})
+				before := line.Sent()
+				send(64<<10, time.Second, func() {})
+				if used := float64(line.Sent()-before) * 8 / 1e6 / line.Mbit; used < 0.6 {
+					t.Errorf("%.1f%% of the uplink carries our bytes in the next second", 100*used)
+				}
+			})
+		})
+	}
+}
