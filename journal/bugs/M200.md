@@ -17,10 +17,20 @@ So the far, honest second leader was deposed just before its proposal came. That
 Of 48 draws at 10 Mbit/s, none is lost, where 1 was. `BenchmarkLargeBlocks` loses the same 13 of 360 draws before and after.
 
 **Open.** 4 members at 20 Mbit/s lose 1 of 32, as before this change. The members count the liar among their 2f holders, and so heed no go-ahead of the honest second leader. The liar then leads, and the fourth leader is too late.
-A receipt that proved the piece was read would close that, and cost a hash of every piece. It cannot help while v0.3.0's receipts count, since a liar would send those. Liars that pace their false receipts can also still raise the speed; that was not run.
+A receipt that proved the piece was read would close that draw, and cost a hash of every piece. It cannot help while v0.3.0's receipts count, since a liar would send those. Liars that pace their false receipts can also still raise the speed; that was not run.
 
 **Tried.** Beside f + 1 full streams, up to f streams with room count for nothing in a shortfall. The marked test then passes, but 4 members at 20 Mbit/s lose 3 of 16 draws, where they lose none today. So it was left out.
 
-**Can a program cure it?** Yes. A receipt that proves the piece was read would, once a pool has shut out the releases whose receipts do not. It was not built: it saves 1 large block of 32, beside a liar, on thin uplinks, and only until Gloas.
+**A wrong guess: that such receipts would cure it.** They would make the liar read its pieces, which takes more of a thin uplink. We ran the marked test's story with a liar that does, and answers only padding unread. Each cell is the blocks lost in the seeds 0 to 63.
+
+| Members, and uplinks | The liars read nothing | They read each piece |
+|---|---|---|
+| 4, at 20 Mbit/s | 1 | 3 |
+| 4, at 10 Mbit/s | 1 | 5 |
+| 7, at 20 Mbit/s | 0 | 1 |
+
+The marked draw then lands, and more others are lost. So a hash would pass the test and leave a liar the better attack.
+
+**Can a program cure it?** Not by receipts. What is left is [M4](M4.md)'s: a faulty member beside uplinks that are too thin for a copy in each turn, and only until Gloas.
 
 The tests are in `internal/core/engine/blindreceipts_test.go`.

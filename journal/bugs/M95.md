@@ -26,8 +26,20 @@ The one loss at 140 ms has a further cause. Two liars' false bids and one true o
 
 **Mended: turns that go by a block's size.** Since [envelopes trail](../decisions/trailing-envelopes.md), every member shares out the turns alike. What is left is the false bids.
 Weighed: to drop the offer of a leader that proposes nothing. That would pass the marked test, but liars that lead later would do the same harm. To waive the offers in the last round that fits would let a liar that stalls until then take the fees.
-The cure is an offer that carries its signed bid, so that no bid can be false. It needs a new frame, and helps only once v0.3.1's offers stop counting. Not built.
 
-**Can a program cure it?** Yes, by offers that carry their signed bids, in a pool that has shut v0.3.1 out. It stays because it takes two liars of seven, far links and nodes with different builders at once, and for no better reason.
+**A wrong guess: that offers with their signed bids would cure it.** A liar needs no false bid. It can report the honest bidder's true one, and the same orders lose their blocks.
+
+**Tried: leaders that pass.** In [this patch](M95-passes.patch), a member that has seen a poorer block proposed gives up its turn before a bidder's, by a new frame. All then reach that bidder in one round change.
+The patch has the sweep. Seven members have round trips of 280 ms: one takes a bid, four build, and two fall silent as the slot begins. Each cell is the blocks lost in all 105 orders of the leaders, today and with the patch.
+
+| The faulty two | A build of 0.3 s | 1 s | 1.4 s |
+|---|---|---|---|
+| tell no offer | 0 and 0 | 0 and **1** | 5 and **21** |
+| tell everybody the true bid | 11 and 0 | 40 and 16 | 57 and 51 |
+| tell it to all but the first two members that build | 40 and 0 | 67 and 25 | 85 and 59 |
+
+So the bug is wider than its test, and the patch narrows it. But it loses more beside two members that only die, which is the likelier fault: the turns that are given up include some that would have landed. It was left out, and no other test was run on it.
+
+**Can a program cure it?** Only at a price, as far as we know. To waive the offers in time would land these blocks, and let a liar that leads then take the fees. We know no cure that keeps the fees, and have no proof against one.
 
 **Tests.** `TestMixedBlocksBesideADeadMemberLandOnFarLinks` and `TestALargeBlockLandsOnFarLinksAfterAFalseLoneBid` (`internal/core/engine`). `TestMixedBlocksBesideTwoDeadMembersLandOnFarLinks` passes since far links are warmed sooner. `TestMixedBlocksBesideTwoDeadMembersLandWithRoundTripsOf400ms` passes too. Marked as expected to fail: `TestMixedBlocksBesideTwoLiarsLandOnFarLinks`.

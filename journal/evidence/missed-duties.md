@@ -32,6 +32,23 @@ These are about blocks. The verdicts are those of their files, and had a second 
 | [M424](../bugs/M424.md) | the fees incurable; the block curable, left; second-read | the node builds for another address, but a block with no envelope pays nobody |
 | [M1160](../bugs/M1160.md), [M2320](../bugs/M2320.md) | **cured** by reserves where all four are up; the rest incurable in part | their files say what is left |
 | [M2340](../bugs/M2340.md) | curable, left; second-read | a newer block that laggards lack looks like one whose data is kept back, until they check the chain's votes for it |
-| [M200](../bugs/M200.md), [M95](../bugs/M95.md) | curable, left | receipts with a hash; offers with their signed bid |
+| [M2701](../bugs/M2701.md) | left | it ends with the committee's last upgrade |
+| [M200](../bugs/M200.md) | left, as part of M4 | receipts with a hash are no cure: a liar that reads its pieces costs 9 of 192 blocks, where a blind one costs 2 |
+| [M95](../bugs/M95.md) | curable at the cost of fees; left | signed offers are no cure, since a liar can report a true bid. A trial narrows it, and loses more beside two dead members |
+
+## Why those that are left stayed
+
+The order is our guess of the rewards that each costs a pool. No rate was measured.
+
+| Bug | What it costs, and what that takes | The price of its cure |
+|---|---|---|
+| M10 | an epoch, if two members' nodes are busy as it begins | some resumed snapshots that are noticed today could sign a conflict |
+| M942 | an epoch of a key that is being moved, if a second member reboots in it | a rule of signing across two generations, with no model yet |
+| M95, M27 | a block, beside f faulty members of a distant committee of 7 or more | fees, or other blocks |
+| M4, M200 | a large block on thin uplinks beside a faulty member, until Gloas | erasure codes, or no round change |
+| M190 | a slot's votes, beside a slashable proposer or f + 1 faults | 140 ms on every far vote |
+| M39, M1162 | a slot's votes, beside two liars of seven, split heads and far links | unknown: there is neither a cure nor a proof |
+| M25 | no duty, until a further member fails. The guardian mends it | a new version of the log |
+| M161 | a pool of v0.2.0 must stay on v0.3.1 | a new record with a delay. Two earlier forms slashed keys or gave the pool away |
 
 **No one design cures the five bugs of fallback nodes.** M1852 was a wrong order. M1161 fell once we asked whether a choice could land anything, and not which node is right. In M10, M68 and M943 both choices can land something, and the wrong one costs stake.
