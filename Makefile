@@ -111,11 +111,16 @@ lint: ## golangci-lint
 bench: build ## the timed runs, three seeds each: some two hours of a quiet 32-core machine; needs jq and gnuplot
 	bench/all.sh
 
-interop: build ## Prysm's client on our chain, then our operators on Prysm's, then beside its client, then a pool's life on geth: an hour; needs Prysm's programs and geth on PATH
-	rm -rf runs/interop runs/interop-simulated runs/interop-rewards runs/interop-life
+interop: interop-duties interop-life ## both: an hour of five cores, or 40 minutes of ten with -j2; needs Prysm's programs and geth on PATH
+
+interop-duties: build ## Prysm's client on our chain, then our operators on Prysm's, then beside its client
+	rm -rf runs/interop runs/interop-simulated runs/interop-rewards
 	bin/devnet interop --simulated --slot 2s --out runs/interop-simulated
 	bin/devnet interop --out runs/interop $(INTEROP)
 	bin/devnet interop --out runs/interop-rewards --epochs 4 --lags 0s,300ms,300ms,300ms
+
+interop-life: build ## a pool's life on Prysm and geth
+	rm -rf runs/interop-life
 	bin/devnet interop --life --slot 2s --out runs/interop-life
 
 whole-key: ## four real operators make a leanXMSS key of 2^18 leaves through a crash, and it signs at its last leaf: half an hour of four cores, and 10 GB of disk

@@ -24,6 +24,12 @@ The others were killed five times: within the ceremonies, across the fork, twice
 
 The missed preferences were for slot 140, the first of that key's period after a restart. They are signed before their slot, when no leaf for them is born yet. The block landed. We did not trace the auth.
 
+## The same run on v0.4.0
+
+It failed twice, the second time on five cores of its own: the ceremonies took 180 s, so registration had closed, and Izar exited all 2,048 validators. The cause was [the ceremony's new pacer](../decisions/ceremony-speed.md#a-pacer-that-a-delay-could-stop).
+With that mended, at `b6e7a24e`, it passed. All 65,536 ETH crossed, and all 26,962 eligible duties landed. Under Izar 46 of 68 possible blocks landed, as before: that is [M1160](../bugs/M1160.md).
+The EIP's bytecode accepted 316 of 316 signatures, and took all 8 registrations and 2,040 consolidations.
+
 ## EIP-8483's bytecode
 
 The judge takes the bytecode from the EIP's text (`ethereum/EIPs` at `052f084eb`), and runs it in geth's EVM.
