@@ -25,15 +25,16 @@ def lands(w, promises, first, text, kind="attestation"):
 
 
 def rolling(w, in_place=False):
-    """Three of six run v0.3.0, and upgrade one by one while the pool refreshes keys."""
+    """Three of six run v0.3.1, and upgrade one by one while the pool refreshes keys."""
     old, done = w.found(6)[:3], threading.Event()
     for o in w.operators.values():
         o.stop(), os.mkdir(folder := w.path(o.name + "-bin")), shutil.copy((V031 if o in old else BIN) + "/splitkey", folder)
         o.bin = folder
         o.start()
+    w.bin = BIN  # the pool goes first
     keys = w.create(24)
     need(w.attest(keys, 90), "no votes")
-    first, w.bin, codes = w.epoch() + 1, BIN, []
+    first, codes = w.epoch() + 1, []
 
     def load():
         while not done.is_set():

@@ -31,15 +31,17 @@ SCENARIOS = {  # with the promises at which each aims
     "DRIVER/scenarios/leader-dies.yaml": Job(0.6, 170, "P31"),
     "DRIVER/scenarios/tpm.yaml": Job(0.6, 70, "P37"),
     "DRIVER/scenarios/reshuffle.yaml": Job(0.6, 70, "B11"),
+    "DRIVER/scenarios/stalls.yaml": Job(2.0, 200, "P3 P12 P36"),
 }
 JOBS = DRIVERS | {f"{file}-{name}": Job(0.3, seconds, f"{file}.py {name} OUT") for file, tours in TOURS.items() for name, seconds in tours.items()} | \
-    {"lab-" + path.split("/")[-1][:-5]: job._replace(command=f"lab.py {path} OUT {job.command}") for path, job in SCENARIOS.items()}
+    {"lab-" + path.split("/")[-1][:-5]: job._replace(command=f"lab.py {path} OUT {job.command}") for path, job in SCENARIOS.items()} | \
+    {"dropped": Job(0.3, 130, "dropped.py OUT")} | {"releases-" + name: Job(0.4, 200, f"releases.py {name} OUT") for name in ("V010", "V020", "V030", "V031")}
 
 # The promises that each known issue of the README breaks, by reading. An issue counts only while the README lists it.
 ISSUES = {issue: promises for issues, promises in {
     "S578 S1343 S1344": "P17", "S515 S545": "B7 B10 P1 P17", "S961 S1621": "P53 P17", "S1341": "P52 P17", "S1342 S1345": "B10 P17", "L964": "B17", "L631": "P81", "L1641": "P82",
     "W1423": "P81", "W1542": "P82", "W1642": "P68", "W1427": "P106", "X941 M162 M161 M421": "P152", "C944": "B11", "C541": "B15 P57", "P542": "P114", "M25": "B11 P27",
-    "M4 M200 M27 M95 M424 M1160 M15 M39 M190 M1162 M69 M14 M10 M68 M943 M250": "B11", "M151 M1622": "B11 P151", "M1722": "B11 P34", "M185 M942": "P38", "M1161": "P40",
+    "M4 M200 M27 M95 M424 M1160 M15 M39 M190 M1162 M69 M14 M10 M68 M943 M250": "B11", "M151 M1622": "B11 P151", "M1722": "B11 P34", "M185 M942": "P38", "M1161": "P40", "M2300 M2320 M2340 M2701": "B11",
     "M1040 M180 M422 M1600 M1702": "P152", "M165": "P167",
     "S1886 S1887 S1888 S1889 S1890 S1891": "P17", "M1840": "P139", "P1823": "P125", "C1882": "B11 P151", "M1901": "P53",
     "S1892": "B7 B10 P1 P11 P17", "C1894": "B15", "W1865": "P101", "L1825 P1922": "P126", "M1852": "B11 P40", "M1853": "B11 P34"}.items() for issue in issues.split()}

@@ -12,9 +12,12 @@ class Upgrade(Wide):
         self.left = names[:len(names) // 2] + ["server"] + names[len(names) // 2:]
 
     def upgrade(self, rng):
-        if self.ending.wait(40 * self.o.minutes / (self.o.operators + 2)) or not self.left:
-            return
-        w, name = self.w, self.left.pop(0)
+        while self.left:  # also past the end, since an import waits for all but f of its members
+            self.ending.wait(40 * self.o.minutes / (self.o.operators + 2)), self.upgrade_one(self.left.pop(0))
+        self.ending.wait()
+
+    def upgrade_one(self, name):
+        w = self.w
         with self.turns[name]:
             began = w.note("fault begins", fault="upgrade", who=[name])["t"]
             if name == "server":
