@@ -85,6 +85,18 @@ Both releases lose under a quarter of what plain clients do. `defaf691` lost the
 
 One self-built block lost its payload's fees to a leader that withheld the envelope. Beside two members that take fees, no block earned less.
 
+### Seed 103
+
+Once, at `113f055f`, after the fix of [M2700](../bugs/M2700.md). `3fefb753` was not run on this seed.
+
+| The pool's loss, and the plain clients' | Blocks of 2,048 | Attestations of 4,096 | Income |
+|---|---|---|---|
+| Gloas | 1 and 37.1 | 1 and 49.0 | 0.04% and 2.14% |
+| Izar | 7 and 40.3 | 3 and 45.8 | 0.17% and 2.10% |
+
+Every loss had two members dead or recovering. Under Izar, six of those blocks count as possible, so 99.71% of the possible ones landed.
+`one-faulty` landed all 2,128 blocks within 2 s. `far` landed 280 of 280 with bids and as many self-built, and 254 of each within 2 s.
+
 ### Causes
 
 `--fault-share 0.2 --runs 2 --slots 224` makes overlaps common. At `3fefb753`, of 448 blocks and 896 attestations:
