@@ -23,4 +23,6 @@ A play's key `play` has what a scenario cannot say:
 | `bears` | the faults that do not count against f, for each kind of duty, since the documents say that it lands in spite of them |
 | `honest` | members whose twin stands for the original of a snapshot |
 | `shows` | what the record must have, or else the play has tested nothing |
+| `may_miss` | a span of slots that the documents give up |
+| `known` | a rule that a known issue may break, and that issue |
 | `breaks` | in a control, the rules that must fail |

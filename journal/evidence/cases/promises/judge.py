@@ -112,7 +112,8 @@ class Record:
     def owed(self, kind, recovering=True):
         """The duties with at most f faulty members."""
         members = lambda d: self.generation(d["validator"], d["slot"])["operators"]
-        return [d for d in self.duties if d["kind"] == kind and len(self.faulty(kind, d["slot"], recovering) & set(members(d))) <= tolerated(members(d))]
+        excused = range(*(self.c["first_slot"] + s for s in self.play.get("may_miss", (0, 0)))) if recovering else ()
+        return [d for d in self.duties if d["kind"] == kind and d["slot"] not in excused and len(self.faulty(kind, d["slot"], recovering) & set(members(d))) <= tolerated(members(d))]
 
     def has_landed(self, d): return self.landed.get((d["kind"], d["validator"], d["slot"]))
 
@@ -347,8 +348,9 @@ def judge(folder):
                 broken.setdefault(rule_name, []).append(text)
     audit = json.load(open(path)) if os.path.exists(path := folder + "/record/report.json") else dict(verdict="none")
     planted = r.play.get("breaks", [])
-    held = set(planted) <= set(broken) if planted else not broken
-    verdict = ("caught" if planted else "held") if held else "**missed**" if planted else "**broken**"
+    known = r.play.get("known", {})
+    held = set(planted) <= set(broken) if planted else set(broken) <= set(known)
+    verdict = ("caught" if planted else "shows " + " ".join(known[k] for k in broken) if broken else "held") if held else "**missed**" if planted else "**broken**"
     figures = [r.notes.pop(k, "") for k in ("attestations", "proposals", "right heads", "partials")]
     notes = "; ".join(f"{k}: {', '.join(v) if isinstance(v, list) else v}" for k, v in r.notes.items() if v)
     texts = [f"`{k}`, {len(v)} times: {v[0]}" for k, v in broken.items()] + [f"the lab's audit: {x}" for x in (audit.get("reasons") or [])[:3] if not planted]

@@ -21,7 +21,7 @@ def write_switch(folder, play, options):
 
 
 def type_command(folder, command, run, options):
-    """Types a shell line in a slot. It has $RECORD, the programs on its PATH, and the flags of the pool's guardian in $POOL."""
+    """Types a shell line in a slot. It has $SLOT, $RECORD, $CASES, the programs on its PATH, and the flags of the pool's guardian in $POOL."""
     record = folder + "/record"
     while not os.path.exists(record + "/cluster.json"):
         if run.poll() is not None:
@@ -33,7 +33,7 @@ def type_command(folder, command, run, options):
     flags = f"--dir {pool} --password-file {pool}/password --beacon {node} --timeout 4s --guardian {pool}/guardian.vault --guardian-password-file {pool}/password"
     began = time.time()
     done = subprocess.run(["bash", "-c", command["run"]], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, stdin=subprocess.DEVNULL,
-                          env=os.environ | dict(RECORD=record, POOL=flags, PATH=options.bin + ":" + os.environ["PATH"]))
+                          env=os.environ | dict(RECORD=record, SLOT=str(int(command["at"])), POOL=flags, CASES=os.path.dirname(build.HERE), PATH=options.bin + ":" + os.environ["PATH"]))
     with open(folder + "/commands.jsonl", "a") as file:
         print(json.dumps(command | dict(from_ms=int(began * 1000), to_ms=int(time.time() * 1000), code=done.returncode, output=done.stdout[-3000:])), file=file)
 

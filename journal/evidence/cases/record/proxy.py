@@ -5,6 +5,7 @@ proxy.py CHAIN_PORT LOG NAME=PORT...   Each line of standard input, {"who": NAME
   no_el       JSON-RPC gets 503               lose_tx     a transaction reaches the chain, and its answer is lost
   stale_once  one answer has an old Date      skew        every Date is 4 s ahead
   syncing, optimistic   the node says so of itself
+  no_gloas    the node knows no Gloas; with ",syncing" it has also fallen behind at that fork
   stuck:VOTE  the node claims to be in sync, and has no block after the head of that attestation data
   source:JSON each vote names that source, as on a chain that justifies no more
   no_logs     eth_getLogs finds nothing
@@ -104,6 +105,9 @@ async def answers(who, reader, writer):
                 data = re.sub(rb"\r\nDate: [^\r]*", b"\r\nDate: " + date.encode(), data, count=1)
                 if mode == "stale_once":
                     modes[who] = None
+            if str(mode).startswith("no_gloas"):
+                data = re.sub(rb',{"current_version":"0x80[^}]*}', lambda m: b" " * len(m[0]), data).replace(b"GLOAS_FORK", b"OTHER_WORD")
+                mode = mode[9:]
             if mode in ("syncing", "optimistic"):
                 data = data.replace(b'"is_%s":false' % mode.encode(), b'"is_%s":true ' % mode.encode())
             if str(mode).startswith("stuck:"):

@@ -1,4 +1,4 @@
-# Real packets. Six of eight are behind NAT. Their two forwarders ask at once whether they can stop, which only one of them may.
+# Real packets. Six of eight are behind NAT. Their two forwarders ask, at once or a second apart, whether they can stop, which only one of them may.
 # A guest gives false answers to their claims.
 play:
   tricks: {8: [claims, absences]}
@@ -8,11 +8,11 @@ play:
       note: true
       run: >-
         ask() { nsenter --net -t $(cat $RECORD/operators/$1/pid) splitkey status --dir $RECORD/operators/$1 "${@:2}"; };
-        ask 1 --can-stop --for 5s & one=$!; ask 2 --can-stop --for 5s; two=$?; wait $one; one=$?;
+        ask 1 --can-stop --for 5s & one=$!; sleep $((SLOT % 2)); ask 2 --can-stop --for 5s; two=$?; wait $one; one=$?;
         ask 1 --cancel-stop; ask 2 --cancel-stop; echo "$((2 - one - two)) yes"; [ $((one + two)) -ge 1 ]
     - {<<: *ask, at: 20.2}
     - {<<: *ask, at: 21.2}
-    - {<<: *ask, at: 44.2}
+    - {<<: *ask, at: 13.2}
     - {at: 46, run: grep -q "1 yes" $RECORD/../commands.jsonl}
 validators: 32
 operators: 8
