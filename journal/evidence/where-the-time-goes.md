@@ -1,8 +1,88 @@
 # Where the time goes
 
-**2027-01-10 · commits 3fefb753 and 5ab9391b · holds**
+**2027-01-10 · commits 3fefb753 to 2196c4df · holds**
 
-**Result:** At full size a stressed duty waits 347 to 468 ms, and the slowest 1% wait 612 to 1,071 ms. The limit is 216 and 516 ms. In the slot's first half second the machine is 86% busy, and the last operators are those that wait for a late node.
+**Result:** Storm's stressed p50 fell by a quarter, to 290 to 300 ms, and its p99 to 542 and 551 ms in two runs. The third had 1,331. **No target is met in every run.** An ordinary operator's CPU has hardly moved, and a dense one's is 0.39 to 0.66 times what it was.
+
+## The targets
+
+All ran on a 32-core AMD EPYC virtual machine with no IFMA that ran nothing else, though its host did. The two commits took turns. A cell has one figure for each seed.
+
+| | 3fefb753 | Now | Target | Where the time still goes |
+|---|---|---|---|---|
+| storm, stressed p99, ms | failed, 676, 702 | 551, 542, **1,331** | 540, and each under 700: **missed** | The floor is 516. The third run had three slow slots |
+| storm, stressed p50, ms | 838, 377, 400 | 290, 296, 300 | 280: **missed** | The floor is 216. The rest is [the queue for the cores](#after-the-work-on-the-rush) |
+| storm with late gossip, stressed p99, ms | | not run with this build | 400: **missed** | [Five steps of an errand](../decisions/the-rush.md#late-gossip) each wait for a core |
+| storm, CPU a duty, ms | 33.2, 22.1, 23.6 | 19.8, 20.5, 23.5 | 0.6 times: **missed**, with 0.93 and 1.00 | [44 frames a duty](../decisions/the-rush.md#what-stands-in-the-way), none shared at this size, and a pairing at each collector |
+| calm, CPU a duty, ms | 14.4, 13.6, 13.9 | 15.1, 15.1, 14.9 | 0.7 times: **missed**, with 1.05, 1.11 and 1.07 | [The two slots after the start](#calm). Later ones cost what they did |
+| a seat's duty at the whale, as a ratio | | 0.45, 0.39, 0.44 | a third: **missed** | [Partials, garbage and the agenda](../decisions/dense-seats.md#the-problem) |
+| the same in fixed committees | | 0.60, 0.57, 0.66 | a half: **missed** | Signing, and checking partials against each other |
+| leviathan, p99, ms | 2,309, earlier | 1,263, 1,150, 1,184 | 1,000: **missed** | One goroutine makes the partials, in 830 ms |
+| its peak, MiB | 2,065, earlier | 914, 915, 902 | 512: **missed** | [A struct for each validator, share keys, and room for garbage](../decisions/dense-seats.md#memory) |
+| from its kill until it has started, s | a start of 60, earlier | 10.9, 9.5, 10.2 | 10: **missed** twice | The kill takes 3.6 to 4.2; then the vault is decoded |
+
+The first pair's ratio of CPU is 0.60, but that run of `3fefb753` was starved, so it does not count. [dense-seats](../decisions/dense-seats.md#measured) has the last five rows' runs.
+
+### Storm, whole
+
+| Seeds 9851 to 9853 | 3fefb753 | 9c2a9575 |
+|---|---|---|
+| Exit | **1**, 0, 0 | 0, 0, 0 |
+| The cores' wait for their host, s | 1,066, 22, 46 | 584, 31, 273 |
+| Eligible duties missed, of 37,933, 38,607 and 37,418 | **690**, 0, 0 | 0, 0, 0 |
+| Possible duties missed | 733, 0, 42 | 0, 0, 30 |
+| Wrong heads; slashable within the promise | none | none |
+| Slashed on the chain, all with over f liars | 19, 26, 17 | 22, 17, 32 |
+| All eligible duties: p50, ms | 753, 331, 348 | 260, 268, 272 |
+| Their p99, ms | failed, 620, 650 | 514, 493, 1,261 |
+| Largest honest operator, MiB | 102, 104, 101 | 103, 108, 104 |
+
+- In the run of 1,331 ms, slots 28, 29 and 30 had a p99 of 1,639, 1,513 and 1,229 ms, where `3fefb753` had 746, 588 and 551 on that seed. We suspect the host, which kept that run waiting six times as long. **That is not shown:** we have only each run's sum, and our first run waited longer still and was fast. The record was not kept, and the run was not repeated.
+- `3fefb753`'s failed run lost half of slot 12 and stayed slow from then on.
+- `41c97d5` was not run again. [Its three whole runs](../decisions/main-job.md#the-baseline) had 1,779 to 1,874 ms on the same kind of machine, with partials recorded. [Three of five slots](older-figures.md#now-and-before) had a median of 2,163.
+
+### Calm
+
+600 operators, cut to 6 slots. Every duty landed, on the right head.
+
+| Seeds 9854 to 9856 | 3fefb753 | 2196c4df |
+|---|---|---|
+| p50, ms | 227, 224, 235 | 238, 232, 243 |
+| p99, ms | 368, 364, 370 | 310, 301, 301 |
+| The whole machine's CPU from slot 0's deadline to slot 1's, s | 18.4, 18.3, 16.5 | **42.9, 40.2, 41.2** |
+| The same for each later slot | 13.3, 13.4, 13.6 | 13.6, 13.7, 13.0 |
+| Largest operator, MiB | 63, 63, 63 | 69, 66, 66 |
+| The cores' wait for their host, s | 18, 17, 36 | 7, 29, 7 |
+
+So the worse p99 of [a sixth on shared cores](../decisions/the-rush.md#what-we-changed) does not show at full size. The 5.6 ms that the target started from were an eighth's, whose operators have far fewer peers.
+
+### Duties and heads
+
+Whole scenarios in virtual time, on seeds 9861 to 9863. Goroutines interleave differently in each run, and two builds of ours once differed by 12 heads in `far`.
+
+| | Possible duties landed, by each commit | Right heads: 3fefb753 | 9c2a9575 |
+|---|---|---|---|
+| late-halves | all 672 | 454, 440, 456 | the same |
+| far | all 1,984 | 1,426, 1,514, 1,179 | 1,434, **1,498**, 1,226 |
+| mainnet | 19,193, 19,264 and 19,264, of 19,264 | 18,476, 18,728, 18,414 | the same |
+
+### Each change by itself
+
+| Change | Its own gain | Entry |
+|---|---|---|
+| Ballots and shared frames | an eighth of calm: 6.5 to 5.1 ms a duty, on a machine that was 15% faster too. None in a full-size storm | [one-vote](../decisions/one-vote.md#measured) |
+| Sightings and proofs unchecked | 12.3 to 1.8 Ed25519 checks a slot, and 5.1 to 4.6 ms | the same |
+| A beat; convicts | a whale's slot: 612 to 581 ms; 581 to 484 | [convicts](../decisions/convicts.md) |
+| Rows of seats; the collector's pace | a fifth of leviathan: its start 13.2 to 9.5 to 4.6 s of CPU, its peak 424 to 298 to 275 MiB | [flat-seats](../decisions/flat-seats.md#what-each-change-gains) |
+| A wide comb; a collector that waits; slabs; batches | leviathan's slot: 201, 527, 287 and 79 ms less | [dense-seats](../decisions/dense-seats.md#the-problem) |
+| A handed block | on real Prysm, a lag of 1,000 ms becomes 40 | [late-nodes](../decisions/late-nodes.md) |
+| Records synced ahead | a sixth of storm: 18 to 43 ms of the stressed p50 | [the-rush](../decisions/the-rush.md#what-we-changed) |
+| A wait for the last partial; one fellow sends the block | 11 to 20% fewer pairings; 0.45 ms a duty less in the rush. No time that we can show | the same |
+| Kept workers, no timer for a submission, a shared hash | **not measured by themselves**; about 2% by the profile before | the same |
+
+The figures of `flat-seats` each join several small changes, and those of `dense-seats` are single functions in two profiles. Most figures are from single runs.
+
+The rest of this entry is in the order of the work. It began with a stressed p50 of 347 to 468 ms, and a p99 of 612 to 1,071.
 
 ## The runs
 
