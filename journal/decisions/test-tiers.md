@@ -66,3 +66,10 @@ Twelve minutes needs 5,000 CPU-s less. The largest parts are the slow tests (7,3
 - The lint does not see a clock in the product, or before a test's bubble.
 - The budgets of allocations count the lab too, and vary by some percent.
 - Some 210 tests outside `e2e` keep real time, most of them for a real socket. None of them has been through `make admit`.
+
+## A busy host
+
+Whole runs of v0.4.0 have taken 981 to 1,148 s with a warm cache. The one at `4e5a95af` **failed** two scenarios: a rolling upgrade lost one slot's aggregates, and an auto-replacement 1.15% of its eligible duties.
+Both lost them in bursts of some six seconds, one of which they shared. The longer scenario had a burst every 50 s. Sampled just afterwards, the host took up to half of the cores' time at that interval. That was not recorded during the run, so it is the likely cause, and not a proven one.
+
+No limit or scenario changed. The seeds left the phase that keeps real time, since work at idle priority still takes the host's processors. That costs about 50 s, and its gain was not measured. `.ci/run` now prints the host's share of that phase.
