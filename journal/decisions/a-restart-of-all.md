@@ -2,7 +2,7 @@
 
 **2027-01-10 · holds**
 
-**Result:** The slot was lost to a deadlock, and not only to a lack of processors. A duty whose list arrived in its own slot called for no links. [The runs](../evidence/tenfold-on-one-machine.md#667-operators) have what the cure gains at full size.
+**Result:** The slot was lost to a deadlock, and not only to a lack of processors. A duty whose list arrived in its own slot called for no links. With both changes below, it landed 93%, 99% and 99% on three new seeds. They were not run apart at that size, nor in turn with the old build, and [the stressed p99 of those runs](../evidence/tenfold-on-one-machine.md#667-operators) was worse.
 
 ## The problem
 

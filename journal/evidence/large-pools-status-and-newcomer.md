@@ -97,3 +97,4 @@ The peak should now be the answer with the rewards, on top of 110 MB of summarie
 | a newcomer | 32.8 | 76 | 281 |
 
 A status's 17 s in a profile were the accounts 3.6, the census 2.5, the collector 2.2, the handshakes 1.9, the second glance 1.1, the password 1.1 and the rewards 0.9. No cure of one of those comes near 3 s, so we built none. The live heap peaks at 370 MB while the rewards are read.
+A run on 32 cores was ended by our own limit of 170 s, and we kept none of its figures.
