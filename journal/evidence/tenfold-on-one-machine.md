@@ -54,7 +54,7 @@ The earlier gap, of 1,098 against 1,100, is most likely a race. The region retur
 | 96 operators, 2,000 validators, on four shared cores | Four waves, but **8 of 20,013 duties missed**, and one partial reached a peer 1.9 s after the deadline. So it exited 1 |
 | 600 operators, 10,000 validators, 6 s slots and 8 an epoch, from v0.3.1 to 9c2a9575, on 32 quiet cores | All 100,080 duties landed, but **the second wave never ended**: 44 of its 150 operators never heard yes. That was [M2800](../bugs/M2800.md) |
 | 96 operators, 2,000 validators, to 64118c582, on three cores | Four waves, back in slots 11, 35, 52 and 67. All 20,013 duties landed, and it exited 0 |
-| 600 operators as above, to 2196c4dff, with 13 epochs | **Failed.** Three waves were back in slots 19, 50 and 98. In the fourth, 99 of 150 had heard yes when the run ended. **One of 130,104 duties was missed** |
+| 600 operators as above, to 2196c4dff, with 13 epochs | **Failed.** Three waves were back in slots 19, 50 and 98. In the fourth, 98 of 150 had heard yes when the run ended. **One of 130,104 duties was missed** |
 
 Those eight were of one slot, just after the third wave's restart. Each committee had one restarted member, and operator 60 or 76, which had stood still for over a second. So a wave leaves a committee of four no spare member.
 One operator of that wave then heard yes only two epochs later, and so held up the fourth.
@@ -66,7 +66,7 @@ In the quiet run of 600, the first wave heard yes in slots 10 to 12. Of the seco
 
 **The repeat.** M2800 did not show again. Two other things did:
 
-- **The missed attestation** had one member in its restart, and another that stood still for 1.08 s in the same slot. That was the run's only stall, at a time when the host took much of the machine's CPU. A wave leaves a committee of four no spare member.
+- **The missed attestation** had one member in its restart, and another that stood still for 1.08 s in the same slot. That was the run's only stall. The host had taken much of the machine's CPU in the minutes before, but we did not measure it in this run. A wave leaves a committee of four no spare member.
 - **One operator can hold up a wave for many epochs.** Of the third wave, 149 had heard yes by slot 67, and operator 363 only in slot 98. It named one healthy peer as failing. A peer that was once late counts as prompt again only in a duty that we collect, since only a collector sees a slow disk. The two share one validator, and 363's record has that peer's first partial in slot 94. The second wave's last operator fits less well: it had a partial in slot 38, and went on naming its peer until the next, in slot 47.
 
 The rule is v0.3.1's, which does the asking, and this release has it too. Collectors that take turns would bound the wait at two or three epochs. That changes whom members send to, and was not built.
