@@ -69,7 +69,7 @@ In the quiet run of 600, the first wave heard yes in slots 10 to 12. Of the seco
 - **The missed attestation** had one member in its restart, and another that stood still for 1.08 s in the same slot. That was the run's only stall. The host had taken much of the machine's CPU in the minutes before, but we did not measure it in this run. A wave leaves a committee of four no spare member.
 - **One operator can hold up a wave for many epochs.** Of the third wave, 149 had heard yes by slot 67, and operator 363 only in slot 98. It named one healthy peer as failing. A peer that was once late counts as prompt again only in a duty that we collect, since only a collector sees a slow disk. The two share one validator, and 363's record has that peer's first partial in slot 94. The second wave's last operator fits less well: it had a partial in slot 38, and went on naming its peer until the next, in slot 47.
 
-The rule is v0.3.1's, which does the asking, and this release has it too. Collectors that take turns would bound the wait at two or three epochs. That changes whom members send to, and was not built.
+That is [P2801](../bugs/P2801.md). The rule is v0.3.1's, which does the asking, and this release has it too. Collectors that take turns would bound the wait at two or three epochs. That changes whom members send to, and was not built.
 
 This form has 600 operators at twice storm's duties a second, and takes 13 minutes. It needs more epochs to be sure of its fourth wave:
 
