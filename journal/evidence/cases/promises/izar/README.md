@@ -13,4 +13,4 @@ It takes about 11 minutes on six cores and 2 GB of disk, prints a table, and exi
 | `tap.go.txt` | records the bytes of frames 32 to 44 at each process of this release |
 | `snapshot.go.txt` | turns a stall into a resumed snapshot of the guard and the store |
 | `cheat.go.txt` | the liar in a ceremony |
-| `all.py` | builds those by overlays, with four planted bugs, and runs each play in a network namespace of its own |
+| `all.py` | builds those by overlays, with five planted bugs, and runs each play in a network namespace of its own |

@@ -24,10 +24,11 @@ FAULTY_EDITS = build.EDITS + [
     (CEREMONIES + "connect.go", "conn.Write([]byte{goingDeep})", "conn.Write([]byte{j.depthFor(seat)})"),
     (CEREMONIES + "connect.go", "chosen.Write([]byte{goingDeep})", "chosen.Write([]byte{j.depthFor(seat)})"),
     (CEREMONIES + "connect.go", "pace(chosen.Conn,", "pace(cheatOn(chosen.Conn),"),
-    *((path, "import (\n", WITH_OS) for path in (SLASHING + "regain.go", SLASHING + "reserve.go", SLASHING + "notes.go", "internal/core/lending/lending.go")),
+    *((path, "import (\n", WITH_OS) for path in (SLASHING + "regain.go", SLASHING + "reserve.go", SLASHING + "notes.go", SLASHING + "peerclocks.go", "internal/core/lending/lending.go")),
     (SLASHING + "regain.go", "|1<<self == allSeats", "{} || " + PLANT + '"one-word"'),
     (SLASHING + "reserve.go", "bits.OnesCount8(words.certifiers) > cluster.Tolerated(txmss.Members)", "({} || words.certifiers != 0 && " + PLANT + '"one-certificate")'),
     (SLASHING + "notes.go", "b != nil && !b.spent", "{} && !(" + PLANT + '"booked-lane")'),
+    (SLASHING + "peerclocks.go", "if g.leftFrom == nil {\n\t\treturn g.firstOpen", "if g.leftFrom == nil || " + PLANT + '"own-clock" {\nreturn g.firstOpen'),
     ("internal/core/lending/lending.go", "return hasHonest(c, l.guarantors)", "{} || len(l.guarantors) > 0 && " + PLANT + '"one-answer"'),
 ]
 

@@ -273,6 +273,7 @@ def judge(folder):
                     "partials of v0.3.1": sum((u.who, u.use) not in new for u in r.uses),
                     "partials of a newcomer": sum((u.use[0], u.who) in r.seated for u in r.uses),
                     "partials of originals": sum(bool(r.during(u.who, u.at, "twin")) and u.kind in LANES for u in r.uses),
+                    "wrong starts": sum(bool(r.during(p.who, p.began, "clock")) for p in r.processes),
                     "false words": sum(f.tag in (WORD, RESERVE_WORD) and not f.sent and f.peer in r.liars for p in r.processes for f in p.frames)})
     for kind, _, did in landed(r):
         reached.update([kind + "s"] + ["landed " + kind + "s"] * did)

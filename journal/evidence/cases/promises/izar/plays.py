@@ -138,6 +138,19 @@ def resumed(seed):
     return p
 
 
+def clocks(seed, name="clocks"):
+    """Just after a period has begun, a member comes back with no store and a clock from before it. Its node's clock has no say,
+    and no block shows the time. So only its peers' clocks keep it from the leaves that it has just used."""
+    p = Play(name, seed, ["wrong starts"], width=12, proposal_share=1, own_blocks=False, empty_share=1, slots=112)
+    p.first_start = dict.fromkeys(p.honest, """sed -i '/^beacon:/s/$/#clock=off/' "$3/config.yaml\"""")
+    p.release = {who: ["new"] for who in p.honest}
+    for slot, (a, b, c) in p.turns(16, 16):
+        back = p.r.uniform(1.4, 2.4)
+        p.event(slot + back, 0.2, [a], "kill", disk="empty")
+        p.event(slot + back + 0.1, 9, [a], "clock", offset_ms=-2000 * int(back + 2))
+    return p
+
+
 def crossing(seed):
     """Many committees cross the fork beside a liar. Members come back under Izar with disks from Heze."""
     p = Play("crossing", seed, ["landed proposals", "landed attestations"], validators=40, operators=8, slots=76, slot_ms=3000, deadline_ms=2800,
@@ -168,12 +181,12 @@ def planted(play, bug, breaks):
     """The play with a bug in each honest member. The checker must name that rule."""
     def draw(seed):
         p = play(seed, name="planted-" + bug)
-        p.env["IZAR_PLANT"], p.breaks = bug, breaks
+        p.env["IZAR_PLANT"], p.breaks, p.release = bug, breaks, {who: ["faulty"] for who in p.release}
         return p
     return draw
 
 
-PLAYS = [reserves, narrow, flips, lambda seed: flips(seed, "flips-no-liar", liar=False), beside_old, snapshots, loans, resumed, crossing, steady,
+PLAYS = [reserves, narrow, flips, lambda seed: flips(seed, "flips-no-liar", liar=False), beside_old, snapshots, loans, resumed, clocks, crossing, steady,
          planted(reserves, "one-word", "one use of a leaf"), planted(reserves, "one-certificate", "a used leaf is never offered again"),
          planted(snapshots, "booked-lane", "a used leaf is never offered again"),
-         planted(loans, "one-answer", "a loan takes two answers")]
+         planted(loans, "one-answer", "a loan takes two answers"), planted(clocks, "own-clock", "a used leaf is never offered again")]
