@@ -141,13 +141,13 @@ def resumed(seed):
 def clocks(seed, name="clocks"):
     """Just after a period has begun, a member comes back with no store and a clock from before it. Its node's clock has no say,
     and no block shows the time. So only its peers' clocks keep it from the leaves that it has just used."""
-    p = Play(name, seed, ["wrong starts"], width=12, proposal_share=1, own_blocks=False, empty_share=1, slots=112)
+    p = Play(name, seed, ["wrong starts"], width=24, proposal_share=1, own_blocks=False, empty_share=1, slots=116, slots_per_epoch=4)
     p.first_start = dict.fromkeys(p.honest, """sed -i '/^beacon:/s/$/#clock=off/' "$3/config.yaml\"""")
     p.release = {who: ["new"] for who in p.honest}
-    for slot, (a, b, c) in p.turns(16, 16):
-        back = p.r.uniform(1.4, 2.4)
+    for slot, a in zip((32, 64, 96), p.r.sample(p.honest, 3)):
+        back = p.r.uniform(0.5, 1.4)
         p.event(slot + back, 0.2, [a], "kill", disk="empty")
-        p.event(slot + back + 0.1, 9, [a], "clock", offset_ms=-2000 * int(back + 2))
+        p.event(slot + back + 0.1, 14, [a], "clock", offset_ms=-6000)
     return p
 
 
