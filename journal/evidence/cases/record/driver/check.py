@@ -292,7 +292,8 @@ def json_and_exit_codes(r):
 def readers_run_beside_writers(r):
     for c in r.pool("log") + r.pool("report") + r.pool("settings", "list") + r.pool("delegations") + r.pool("status", "--read-only"):
         if not r.faulty(c["began"] - 3, c["t"]) & {"pool", "server"}:
-            yield c["error"] in (None, "unhealthy"), f"`{said(c)}`, {r.at(c)}: {c['err'][-300:]}"
+            asks_whose = "--payouts" in c["args"] and "Say whose each account is" in c["err"]  # two customers have had a fee recipient
+            yield c["error"] in (None, "unhealthy") or asks_whose, f"`{said(c)}`, {r.at(c)}: {c['err'][-300:]}"
 
 
 @rule("P71 P90 P73")

@@ -16,7 +16,7 @@ DRIVERS = {
 TOURS = dict(
     tours=dict(izar=300, thresholds=300, two_pools=180), rest=dict(narrow_key=390, log_room=250, drafts=250, machine=10),
     known=dict(moved=240, nodes=190, reboots=160, seven=130, newcomers=100, files=80), manual=dict(api=150, owner=180, operator=120, reorgs=170, life=240, sweep=120, inputs=150),
-    fleet=dict(in_place=170, beacon=170, execution=140, relays=150, orders=150), more=dict(wire=220, guide=180, vouch=140, thief=90))
+    fleet=dict(in_place=170, beacon=170, execution=140, relays=150, orders=150), routine=dict(delegation=150, absences=240, vaults=280), more=dict(wire=220, guide=180, vouch=140, thief=90))
 SCENARIOS = {  # with the promises at which each aims
     "DRIVER/scenarios/seats.yaml": Job(2.0, 170, "B11 B2 B3 P27 P29 P30 P44 P45"),
     "scenarios/faults/all-duties-across-heze.yaml": Job(1.0, 70, "P43 P32 P15 P122"),

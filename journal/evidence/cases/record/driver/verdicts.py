@@ -7,7 +7,7 @@ import check
 from jobs import BEYOND, DRIVERS, ISSUES, JOBS, UNCHECKABLE
 
 out, commit = os.path.abspath(sys.argv[1]), sys.argv[2]
-PROMISES = [f"B{n}" for n in range(1, 18)] + [f"P{n}" for n in range(1, 186)]
+PROMISES = [f"B{n}" for n in range(1, 18)] + [f"P{n}" for n in range(1, 186)] + ["N8", "N15", "N16", "N17", "N18"]
 
 
 def plain(text):
@@ -66,7 +66,7 @@ for p in PROMISES:
 summary = ", ".join(f"{count} {verdict}" for verdict, count in totals.most_common())
 unmapped = " ".join(i for i in listed if i not in ISSUES)
 lines = [
-    f"# Verdicts at {commit}", "", f"Of 202 promises: {summary}. `driver/all.py` wrote this page on {len(os.sched_getaffinity(0))} cores. The promises are those listed at 9dc43b6c, and the checks are model-written.", "",
+    f"# Verdicts at {commit}", "", f"Of {len(PROMISES)} promises: {summary}. `driver/all.py` wrote this page on {len(os.sched_getaffinity(0))} cores. The promises are those listed at 9dc43b6c, and the checks are model-written.", "",
     "- **Held:** the named checks, with so many cases, found no breach. Most see only a part of their promise.",
     "- **Broken:** a check of this run found a breach. A rule's breach counts against all of its promises, so read it below.",
     "- **Broken by a known issue:** no check here found a breach, but the README lists an issue that breaks the promise.",
