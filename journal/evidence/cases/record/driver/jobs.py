@@ -40,7 +40,7 @@ JOBS = DRIVERS | {f"{file}-{name}": Job(0.3, seconds, f"{file}.py {name} OUT") f
 # The promises that each known issue of the README breaks, by reading. An issue counts only while the README lists it.
 ISSUES = {issue: promises for issues, promises in {
     "S578 S1343 S1344": "P17", "S515 S545": "B7 B10 P1 P17", "S961 S1621": "P53 P17", "S1341": "P52 P17", "S1342 S1345": "B10 P17", "L964": "B17", "L631": "P81", "L1641": "P82",
-    "W1423": "P81", "W1542": "P82", "W1642": "P68", "W1427": "P106", "X941 M162 M161 M421": "P152", "C944": "B11", "C541": "B15 P57", "P542": "P114", "M25": "B11 P27",
+    "W1423": "P81", "W1542": "P82", "W1642": "P68", "W1427": "P106", "X941 M162 M161 M421": "P152", "C944": "B11", "C541": "B15 P57", "P542": "P114", "P2801": "P140", "M25": "B11 P27",
     "M4 M200 M27 M95 M424 M1160 M15 M39 M190 M1162 M69 M14 M10 M68 M943 M250": "B11", "M151 M1622": "B11 P151", "M1722": "B11 P34", "M185 M942": "P38", "M1161": "P40", "M2300 M2320 M2340 M2701": "B11",
     "M1040 M180 M422 M1600 M1702": "P152", "M165": "P167",
     "S1886 S1887 S1888 S1889 S1890 S1891": "P17", "M1840": "P139", "P1823": "P125", "C1882": "B11 P151", "M1901": "P53",
