@@ -6,9 +6,9 @@
 
 ## The runs
 
-The outside stress test's own runner, unchanged, on real processes, three cases at a time. A case holds if 99% of each kind land; a kind of under 100 may miss one. Each cell is the blocks, and then the attestations. Two cases count only possible duties.
+The outside stress test's own runner, unchanged, on real processes, three cases at a time. It ran twice, at `9c2a9575` and at `d0411bf2`, and both gave the same counts. A case holds if 99% of each kind land; a kind of under 100 may miss one. Each cell is the blocks, and then the attestations. Two cases count only possible duties.
 
-| Case | `9c2a9575` | Plain clients, modelled |
+| Case | Each run | Plain clients, modelled |
 |---|---|---|
 | a broken route beside a dead member | 18 of 18; 288 of 288 | 75%; 75% |
 | two broken routes | 18 of 18; 288 of 288 | all |
@@ -20,7 +20,7 @@ The outside stress test's own runner, unchanged, on real processes, three cases 
 | a lagging node beside a dead member | 20 of 20; **128 of 160** | 50%; 75% |
 | two lagging nodes | 20 of 20; **128 of 160** | 50%; all |
 
-The first run shared its four cores with builds and with other runs. Its one lost block was the run's first: the members had been starting in the slot before, and the node took the signature too late.
+The first run shared its four cores with builds and with other runs, and the second had them alone. Beside slow nodes both lost the run's first block, so that case holds only by the one miss that it allows. In the first run's logs, the members were still starting in the slot before, and the node took the signature too late.
 
 ## The best safe share beside laggards
 
