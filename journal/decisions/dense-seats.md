@@ -2,7 +2,7 @@
 
 **2027-01-10 · holds**
 
-**Result:** At 500,000 seats the p99 fell from 1,976 ms to 1,150 to 1,263, the peak from 1,291 MiB to 902 to 915, and a restart takes 9.5 to 10.9 s. The targets of 1,000 ms and 512 MiB are **missed**, and that of 10 s in two runs of three. With every duty on, no gain was shown.
+**Result:** At 500,000 seats the p99 fell from 1,976 ms to 1,150 to 1,263, the peak from 1,291 MiB to 902 to 915, and a restart takes 9.5 to 10.9 s. The targets of 1,000 ms and 512 MiB are **missed**, and that of 10 s in two runs of three. With every duty on, a seat costs 0.66 to 0.79 times what it did, [on an idle machine](../evidence/where-the-time-goes.md#every-duty-on).
 
 ## The problem
 

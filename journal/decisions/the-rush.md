@@ -52,7 +52,7 @@ Only the first gains in the median in every run. The second saves work, and no t
 The first two rows have 24 slots a run, seeds 9811 to 9814, four slow operators and no crashes. The third has 6 slots, and seeds 9821 to 9823. The [full-size runs](../evidence/where-the-time-goes.md#after-the-work-on-the-rush) have all four, and other people's work.
 
 **Calm gained nothing as a whole.** With 111 operators and 6 slots of 5 s, a duty took 6.5, 6.8 and 6.7 ms, against `3fefb753`'s 6.2, 9.2 and 5.0. From slot 2 on the ratios are 0.86, 0.73 and 0.95, for a target of 0.7.
-In two of the three runs our first two slots cost more, and the p99 was 265 and 296 ms against 194 and 155. We have not traced that.
+In two of the three runs our first two slots cost more, and the p99 was 265 and 296 ms against 194 and 155. [At full size](../evidence/where-the-time-goes.md#calm) the p99 is better, and the CPU 5 to 11% worse.
 
 ### A slot's records are synced ahead
 
@@ -105,7 +105,7 @@ The last saved a third of the pairings on real cores too, and we saw no gain in 
 The calculated p99 of 331 ms assumes that a late node has the block 120 ms after a fellow's. The errands' logs showed 145 to 350 ms, against gossip's 300.
 An errand has five steps that each wait for a core: the question, the fellow's request to its node, the pieces, our request, and the event. So on a full machine a handed block gains little, and its bytes slow everybody. That is why the p99 stayed near 600.
 
-With this build, a sixth of storm with late gossip has a stressed p99 of 697, 631 and 591 ms, against 831, 684 and 664 with slow imports. Its host was calmer, too. **The target of 400 is missed,** and this build has not run with late gossip at full size.
+With this build, a sixth of storm with late gossip has a stressed p99 of 697, 631 and 591 ms, against 831, 684 and 664 with slow imports. Its host was calmer, too. **The target of 400 is missed,** and [so it is at full size](../evidence/where-the-time-goes.md#late-gossip).
 
 ## The nine heads of `mainnet`
 

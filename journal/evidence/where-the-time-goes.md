@@ -1,8 +1,8 @@
 # Where the time goes
 
-**2027-01-10 · commits 3fefb753 to 2196c4df · holds**
+**2027-01-10 · commits 3fefb753 to b12a153a · holds**
 
-**Result:** Storm's stressed p50 fell by a quarter, to 290 to 300 ms, and its p99 to 542 and 551 ms in two runs. The third had 1,331. **No target is met in every run.** An ordinary operator's CPU has hardly moved, and a dense one's is 0.39 to 0.66 times what it was.
+**Result:** Storm's stressed p50 fell by a quarter, to 290 to 300 ms, and its p99 to 542 and 551 ms in two runs. The third had 1,331. **No target is met in every run,** and one run with late gossip missed 13 eligible duties. An ordinary operator's CPU has hardly moved, and a dense one's is 0.39 to 0.66 times what it was.
 
 ## The targets
 
@@ -12,7 +12,7 @@ All ran on a 32-core AMD EPYC virtual machine with no IFMA that ran nothing else
 |---|---|---|---|---|
 | storm, stressed p99, ms | failed, 676, 702 | 551, 542, **1,331** | 540, and each under 700: **missed** | The floor is 516. The third run had three slow slots |
 | storm, stressed p50, ms | 838, 377, 400 | 290, 296, 300 | 280: **missed** | The floor is 216. The rest is [the queue for the cores](#after-the-work-on-the-rush) |
-| storm with late gossip, stressed p99, ms | | not run with this build | 400: **missed** | [Five steps of an errand](../decisions/the-rush.md#late-gossip) each wait for a core |
+| storm with late gossip, stressed p99, ms | | 515, **1,859**, 515 | 400: **missed** | [Five steps of an errand](../decisions/the-rush.md#late-gossip) each wait for a core |
 | storm, CPU a duty, ms | 33.2, 22.1, 23.6 | 19.8, 20.5, 23.5 | 0.6 times: **missed**, with 0.93 and 1.00 | [44 frames a duty](../decisions/the-rush.md#what-stands-in-the-way), none shared at this size, and a pairing at each collector |
 | calm, CPU a duty, ms | 14.4, 13.6, 13.9 | 15.1, 15.1, 14.9 | 0.7 times: **missed**, with 1.05, 1.11 and 1.07 | [The two slots after the start](#calm). Later ones cost what they did |
 | a seat's duty at the whale, as a ratio | | 0.45, 0.39, 0.44 | a third: **missed** | [Partials, garbage and the agenda](../decisions/dense-seats.md#the-problem) |
@@ -41,6 +41,23 @@ The first pair's ratio of CPU is 0.60, but that run of `3fefb753` was starved, s
 - `3fefb753`'s failed run lost half of slot 12 and stayed slow from then on.
 - `41c97d5` was not run again. [Its three whole runs](../decisions/main-job.md#the-baseline) had 1,779 to 1,874 ms on the same kind of machine, with partials recorded. [Three of five slots](older-figures.md#now-and-before) had a median of 2,163.
 
+### Late gossip
+
+`storm-late-gossip.yaml` at `b12a153a`, cut to 16 slots. `3fefb753` has no such key. Each run exited 0, with no wrong head and nothing slashable within the promise.
+
+| Seeds | 9857 | 9858 | 9859 |
+|---|---|---|---|
+| Stressed p50; p99, ms | 300; 515 | 334; **1,859** | 312; 515 |
+| Eligible duties missed, of about 19,300 | 0 | **13** | 0 |
+| Possible duties missed | 0 | 35 | 34 |
+| CPU a duty, ms | 19.7 | 21.9 | 20.8 |
+| The cores' wait for their host, s, with a small run before it | 114 | 204 | 30 |
+
+So handed blocks take some 30 ms off the p99 of storm's good runs, on other seeds, where the floor falls by 185.
+In the bad run, slots 12 and 13 had a p99 of 2,023 and 1,141 ms, and the next two about 700. **We did not trace it or its 13 misses,** and kept no record.
+
+Two of this build's six storms thus had a few slow slots in a row, and one of `3fefb753`'s three had twenty. Each of those runs waited over 200 s for its host. A log of the host's waiting by the second would tell whether that is the cause.
+
 ### Calm
 
 600 operators, cut to 6 slots. Every duty landed, on the right head.
@@ -55,6 +72,33 @@ The first pair's ratio of CPU is 0.60, but that run of `3fefb753` was starved, s
 | The cores' wait for their host, s | 18, 17, 36 | 7, 29, 7 |
 
 So the worse p99 of [a sixth on shared cores](../decisions/the-rush.md#what-we-changed) does not show at full size. The 5.6 ms that the target started from were an eighth's, whose operators have far fewer peers.
+
+**The extra CPU comes after a start.** One more run of each, of 4 slots with seed 9857, had `perf record -e cpu-clock -F 99 -g` on it. These are the operators' samples, of 10 ms each, up to a slot's deadline:
+
+| | 3fefb753: slot 0 | 1 | 2 | b12a153a: slot 0 | 1 | 2 |
+|---|---|---|---|---|---|---|
+| All | 2,897 | 929 | 610 | 2,123 | 2,480 | 927 |
+| Taking peers' profiles | 257 | under 9 | 0 | 131 | 246 | 0 |
+| Writing datagrams | 638 | 66 | 51 | 306 | 378 | 67 |
+| Updating the pool's log | not listed | 67 | 0 | not listed | 120 | 0 |
+
+Each operator sends its profile to its peers around slot 0's deadline, most likely to say that it is sound. That took one second, and is now spread over three, so much of it has only moved into the next slot. But taking the profiles also costs half as much again. [M2800's cure](../bugs/M2800.md) repeats some, and we have not shown that to be the cause. **Nothing was changed.**
+
+This pair disagrees with the three above about a later slot: it costs 1.5 times as much here, half of that between the rushes, and the same there. We trust the three, which had no profiler.
+
+**Wrong guess.** We looked for the cause in a profile of 40 operators, whose first slots cost no more than before. It is a cost for each peer.
+
+### Every duty on
+
+`bench/seat.sh scenarios/bench/dense-all-duties.yaml SEED --keys dkg`: Gloas, a DKG's keys and 120 uneven committees, on the large machine. Both landed all 3,202 duties in each run.
+
+| Seeds 9864 to 9866 | 3fefb753 | b12a153a | Ratio |
+|---|---|---|---|
+| µs for a seat's duty | 820, 832, 770 | 545, 574, 608 | 0.66, 0.69, 0.79 |
+| p99, ms | 144, 109, 113 | 102, 81, 81 | |
+| Largest operator, MiB | 161, 159, 151 | 165, 153, 164 | |
+
+So a gain holds there, but a smaller one than with attestations alone. The cores waited under 3 s for their host in `3fefb753`'s runs; ours were not counted apart. An epoch's selections in one batch, and the registrations, were never begun.
 
 ### Duties and heads
 
@@ -75,7 +119,7 @@ Whole scenarios in virtual time, on seeds 9861 to 9863. Goroutines interleave di
 | A beat; convicts | a whale's slot: 612 to 581 ms; 581 to 484 | [convicts](../decisions/convicts.md) |
 | Rows of seats; the collector's pace | a fifth of leviathan: its start 13.2 to 9.5 to 4.6 s of CPU, its peak 424 to 298 to 275 MiB | [flat-seats](../decisions/flat-seats.md#what-each-change-gains) |
 | A wide comb; a collector that waits; slabs; batches | leviathan's slot: 201, 527, 287 and 79 ms less | [dense-seats](../decisions/dense-seats.md#the-problem) |
-| A handed block | on real Prysm, a lag of 1,000 ms becomes 40 | [late-nodes](../decisions/late-nodes.md) |
+| A handed block | on real Prysm, a lag of 1,000 ms becomes 40. In a full-size storm, [some 30 ms of the p99](#late-gossip) | [late-nodes](../decisions/late-nodes.md) |
 | Records synced ahead | a sixth of storm: 18 to 43 ms of the stressed p50 | [the-rush](../decisions/the-rush.md#what-we-changed) |
 | A wait for the last partial; one fellow sends the block | 11 to 20% fewer pairings; 0.45 ms a duty less in the rush. No time that we can show | the same |
 | Kept workers, no timer for a submission, a shared hash | **not measured by themselves**; about 2% by the profile before | the same |
