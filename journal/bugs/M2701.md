@@ -12,4 +12,4 @@
 
 **Cost.** The self-built blocks of over 272 KiB that the liar leads. It earns nothing by that, and nothing is slashable.
 
-**Test.** Expected to fail: `TestAFalseEnvelopeCostsNoBlockBesideAnEarlierRelease`. It has not run with a real program of v0.3.1.
+**Test.** Expected to fail: `TestAFalseEnvelopeCostsNoBlockBesideAnEarlierRelease`. There the earlier release is a member that announces nothing. The play `envelopes-old` has the real program, and its liar has not lost a block in six runs. In the two that we traced, that member signed, and published the false envelope. It probably had the whole body only after its vote.

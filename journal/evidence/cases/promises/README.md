@@ -4,7 +4,7 @@ Real operator processes play fault scenarios on the simulated chain, under Fulu 
 
     journal/evidence/cases/promises/run.py /dev/shm/check --old bin-v0.3.1 [--seed N] [PLAY...]
 
-It takes about eight minutes on seven cores, prints a table, and exits 1 if a play has failed. It needs Go and PyYAML. `judge.py /dev/shm/check/PLAY` judges a record again.
+[The verdicts](../../last-check-duties.md) say what it has found. It takes about seven minutes on seven cores, prints a table, and exits 1 if a play has failed. It needs Go and PyYAML. `judge.py /dev/shm/check/PLAY` judges a record again.
 
 | File | What it is |
 |---|---|
