@@ -97,9 +97,19 @@ def beside_old(seed):
     return p
 
 
-def snapshots(seed, name="snapshots", **keys):
+def notes(seed, name="notes"):
+    """One member is rolled back for a moment while another is cut off. So no word comes, and only its note gives it a leaf."""
+    p = Play(name, seed, ["by note", "snapshots"], width=12, slot_ms=3000, slots=82, slots_per_epoch=4, validators=4, proposal_share=0.6)
+    p.env["IZAR_SNAPSHOTS"] = "1"
+    for turn, (slot, (a, b, c)) in enumerate(p.turns(2, 5)):
+        at, length = [(0.1, 1.3), (0.1, 1.3), (0.7, 0.8)][turn % 3]
+        p.event(slot + at, length, [a], "pause"), p.event(slot, 3, [c], "isolate")
+    return p
+
+
+def snapshots(seed):
     """Each stall is a resumed snapshot. It begins just after a slot's block, and mostly ends in the next slot."""
-    p = Play(name, seed, ["by note", "snapshots"], width=12, slot_ms=3000, slots=82, slots_per_epoch=4, validators=4, proposal_share=0.6, **keys)
+    p = Play("snapshots", seed, ["snapshots"], width=12, slot_ms=3000, slots=82, slots_per_epoch=4, validators=4, proposal_share=0.6)
     p.env["IZAR_SNAPSHOTS"] = "1"
     for slot, (a, b, c) in p.turns(2, 5):
         at, length = p.r.choice([(0.1, 0.52), (0.1, 0.52), (0.15, 1.3), (0.7, 0.8), (0.7, 0.8), (0.9, 0.65), (0.5, 1.7)])
@@ -186,7 +196,7 @@ def planted(play, bug, breaks):
     return draw
 
 
-PLAYS = [reserves, narrow, flips, lambda seed: flips(seed, "flips-no-liar", liar=False), beside_old, snapshots, loans, resumed, clocks, crossing, steady,
+PLAYS = [reserves, narrow, flips, lambda seed: flips(seed, "flips-no-liar", liar=False), beside_old, notes, snapshots, loans, resumed, clocks, crossing, steady,
          planted(reserves, "one-word", "one use of a leaf"), planted(reserves, "one-certificate", "a used leaf is never offered again"),
-         planted(snapshots, "booked-lane", "a used leaf is never offered again"),
+         planted(notes, "booked-lane", "a used leaf is never offered again"),
          planted(loans, "one-answer", "a loan takes two answers"), planted(clocks, "own-clock", "a used leaf is never offered again")]
