@@ -30,10 +30,10 @@ No limit, play or seed was changed after these.
 
 The lab's audit failed further plays on liveness. In `envelopes-false` and `envelopes-kept`, 7 of 44 payloads were lost: one for each start of the honest members, as the documents allow. It knows nothing of the old nodes in `old-nodes`, or of the clock that stays behind in `snapshots`. In `mixed` on seed 7501, it missed aggregates and payload attestations in that stall.
 
-## Open, with no test
+## Open
 
 **Under Gloas a block is lost if its preferences were never signed.** They are tried only 32, 8 and 1 slots before it, and the lab's node builds for itself without them. In `clocks`, whose epochs have 8 slots, the play has over f members faulty in both slots that were left, and all were well in the block's own. It showed on seeds 6 and 7501, and the judge forgives one miss.
-On Ethereum it takes over f faults in all three slots. Trying in every slot until they are signed would cure it, and so would making the pool's recipient each node's default. It was traced too late for a fix or a marked test, so the README does not list it.
+On Ethereum it takes over f faults in all three slots. Trying in every slot until they are signed would cure it, and so would making the pool's recipient each node's default. It is [M2702](../bugs/M2702.md).
 
 ## What attacked each new rule and frame
 
