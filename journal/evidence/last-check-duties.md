@@ -2,7 +2,7 @@
 
 **2027-01-10 · commit c37c2f30 · holds**
 
-**Result:** Nothing was slashable in any run. One bug was fixed ([M2700](../bugs/M2700.md)), one is marked ([M2701](../bugs/M2701.md)), and [one is open with no test](#open-with-no-test). **Both runs on the final code exited 1**, for the reasons [below](#the-failures-on-the-final-code).
+**Result:** Nothing was slashable in any run. One bug was fixed ([M2700](../bugs/M2700.md)), and two are marked ([M2701](../bugs/M2701.md) and [M2702](../bugs/M2702.md)). **Both runs on the final code exited 1**, for the reasons [below](#the-failures-on-the-final-code).
 
 A model that wrote none of the product, but for that fix, made this check. [One command](cases/promises/README.md) runs 20 plays on real processes, in 7 minutes on seven cores. Its judge shares no code with the lab's audit. [The list of promises](promises-v040.md) has the verdict on each.
 
