@@ -3,7 +3,7 @@
 A model that wrote none of the product listed the promises, drew the faults and wrote the checker. It then made the one fix below.
 [One command](cases/promises/izar/README.md) repeats the check. The brief does not name Izar, so its promises count here as under any fork.
 
-**On the final code, `c37c2f30c`, two whole runs found no leaf with two uses, none that was offered again after its use, and nothing slashable. Both exited 1 all the same,** since the control for the note was missed. [The last section](#the-runs-on-the-final-code) has their tables.
+**On the final code, `c37c2f30c`, two whole runs found no leaf with two uses, none that was offered again after its use, and nothing slashable. Both exited 1 all the same,** since the control for the note was missed. So the note is only weakly attacked. [The last section](#the-runs-on-the-final-code) has their tables.
 
 ## What is recorded
 
@@ -25,7 +25,7 @@ Ids are those of [the whole list](promises-v040.md). The sources are docs/post-q
 | P93 | Time decides the leaf. Nothing is signed in a start slot, nor in a lane in the next | time decides the leaf; a start closes its slots | held |
 | P93, N14 | An older leaf signs only on three words, two certificates or a note | an older leaf has a ground | held |
 | N14 | A reserve signs only with all four. Two that were down together regain it | a reserve takes all four; a certificate takes three pledges; `reserves` must sign by certificates | held. How soon was not judged |
-| N14, P8 | A stall that ends by the next slot keeps the leaves, and a resumed snapshot that notices is as safe as a restart | `notes` must sign by a note; `snapshots`; `resumed` | held |
+| N14, P8 | A stall that ends by the next slot keeps the leaves, and a resumed snapshot that notices is as safe as a restart | `notes` must sign by a note; `snapshots`; `resumed` | no breach, but its control was caught in only one run of five |
 | N4 | The peers' clocks keep a member whose own are wrong from a leaf that it has used | `clocks` | held |
 | | A member whose node is silent lends on f + 1 timely answers, and never attests | a loan takes two answers; a late question gets no answer | held |
 | N10 | Duties go on beside v0.3.1, which gets no new frame and no word on a reserve | each release reads its peers; no plain word names a reserve | held |
@@ -63,7 +63,7 @@ Each is a play with a bug planted in the honest members.
 |---|---|---|
 | one word regains a leaf | 5 leaves reused | broken |
 | one certificate regains a reserve | 2 leaves reused | broken |
-| a note keeps a lane whose booked duty is open | a used leaf named as unused, 18 times. **Missed with seeds 101 and 102** | held |
+| a note keeps a lane whose booked duty is open | a used leaf named as unused, 18 times. **Missed with seeds 101 to 104** | held |
 | a lender takes one answer | 2 loans on the liar's word alone | held |
 | the peers' clocks count for nothing | a used leaf offered again, 48 times, with seed 101 | held |
 
@@ -94,8 +94,10 @@ Six cores of a machine whose other cores and disk were busy.
 The same six cores, with the records in memory. Each whole run took 9 minutes with its builds.
 
 With seed 101, two members' long stalls cost the first period's leaves, and no partial ever rested on a note. So `snapshots` showed too little, and its control was missed.
-That demand and that control then moved to the new play `notes`. With seed 102 it signed by notes, but the control was missed again: it needs a rollback across a block, and only 11 stalls counted as starts.
-Two of three stalls in `notes` are now longer, and seeds 103 and 104 ran only that play and its control. **No whole run has been made of the command as it now stands.**
+That demand and that control then moved to the new play `notes`. With seed 102 it signed by notes, but the control was missed again. We guessed that too few stalls had counted as starts.
+Two of three stalls in `notes` are now longer, and seeds 103 and 104 ran only that play and its control. The play held both times, with 10 and 6 partials by a note. **The control was missed both times**, so that guess was wrong or not enough, and the cause is untraced.
+The bug shows only if a rollback crosses a block and still leaves a note, which seed 4 drew. A coarser one, a note that never ends, was caught in both of its runs, with seeds 2 and 4.
+**So the command as it stands will as a rule exit 1 on that control, and no whole run of this form has been made.**
 
 ### Seed 101
 

@@ -303,7 +303,7 @@ The brief asks for more than the documents promise in these points:
 | N11 | A copy that runs from two seconds after a worker's death causes no double vote. | docs/safety.md | not checked |  |
 | N12 | An operator proves each pool's log against its beacon node, so an execution node alone cannot deceive it. | docs/safety.md | not checked |  |
 | N13 | After `pool upgrade`, members that restart keep signing while nothing finalises, and a sealed plan delays a handover by one epoch at most. | docs/safety.md; CHANGELOG.md | not checked |  |
-| N14 | Under Izar, two members that were down together sign blocks again from reserves, and a process that stalls within the next slot keeps its leaves. | docs/post-quantum.md | held | Izar: reserves signed only with all four and came back on two certificates; stalls kept leaves only under a note. How soon was not judged |
+| N14 | Under Izar, two members that were down together sign blocks again from reserves, and a process that stalls within the next slot keeps its leaves. | docs/post-quantum.md | held | Izar: reserves signed only with all four and came back on two certificates; stalls kept leaves only under a note. How soon was not judged, and a bug planted in the note was caught in only one run of five |
 | N15 | In a pool of 16 or more, no new committee has more than f members of one colour, and `pool waves` lists who can upgrade together. | docs/pool.md | partly held | [the waves](tenfold-on-one-machine.md), in their authors' own runs |
 | N16 | `splitkey doctor` rehearses the present and the next fork, signs nothing, and the pool sees who has passed. | docs/operator.md | partly held | `doctor` passes a sound node; no faulty one was rehearsed |
 | N17 | A running operator mends a removed vault, and `splitkey restore` takes a copy that was cut short. | CHANGELOG.md | partly held | the tour `vaults`: a removed, cut or changed vault is mended in about a minute; no restore from a cut copy |

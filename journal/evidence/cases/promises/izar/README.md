@@ -4,7 +4,7 @@ Real operator processes play drawn faults under Izar, and a checker of its own h
 
     journal/evidence/cases/promises/izar/all.py runs/izar --old bin-v0.3.1 [--seed N] [PLAY...]
 
-It takes about 10 minutes on six cores and 2 GB of disk, prints a table, and exits 1 if a play has failed. It needs Go, PyYAML, `unshare` and `tc`. `leaves.py runs/izar/PLAY/record` judges one record again. [izar-last-check.md](../../../izar-last-check.md) has the promises and the verdicts.
+It takes about 10 minutes on six cores and 2 GB of disk, prints a table, and exits 1 if a play has failed. The control `planted-booked-lane` is as a rule missed, which counts as such. It needs Go, PyYAML, `unshare` and `tc`. `leaves.py runs/izar/PLAY/record` judges one record again. [izar-last-check.md](../../../izar-last-check.md) has the promises and the verdicts.
 
 | File | What it is |
 |---|---|
