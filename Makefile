@@ -111,7 +111,7 @@ lint: ## golangci-lint
 bench: build ## the timed runs, three seeds each: some two hours of a quiet 32-core machine; needs jq and gnuplot
 	bench/all.sh
 
-interop: interop-duties interop-life ## both: an hour of five cores, or 40 minutes of ten with -j2; needs Prysm's programs and geth on PATH
+interop: interop-duties interop-life ## both: 50 minutes of five cores, or 30 of ten with -j2; needs Prysm's programs and geth on PATH
 
 interop-duties: build ## Prysm's client on our chain, then our operators on Prysm's, then beside its client
 	rm -rf runs/interop runs/interop-simulated runs/interop-rewards

@@ -53,4 +53,4 @@ One of our cures made a pool [collapse when it was short of processors](decision
 - When a place needed fix after fix, only a new design ended it.
 - An operator's code runs from cold caches. Tuning gained nothing, and only less work helped.
 
-[The promises](evidence/promises.md) has the last verdict on each, and [the known issues](../docs/limits.md#known-issues) are what is left.
+[The promises](evidence/promises-v040.md) has the last verdict on each, and [the known issues](../docs/limits.md#known-issues) are what is left.

@@ -73,3 +73,6 @@ Whole runs of v0.4.0 have taken 981 to 1,148 s with a warm cache. The one at `4e
 Both lost them in bursts of some six seconds, one of which they shared. The longer scenario had a burst every 50 s. Sampled just afterwards, the host took up to half of the cores' time at that interval. That was not recorded during the run, so it is the likely cause, and not a proven one.
 
 No limit or scenario changed. The seeds left the phase that keeps real time, since work at idle priority still takes the host's processors. That costs about 50 s, and its gain was not measured. `.ci/run` now prints the host's share of that phase.
+
+On a clean clone of `a36256c2`, on two cores of a busy machine with an empty build cache, `make build` took 132 s, `make demo` 75 s and `make test` 538 s. All passed, and so did `make install-test`.
+So `make test` misses its eight minutes, and the README now says nine.

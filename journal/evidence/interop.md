@@ -7,6 +7,19 @@
 The simulated chain is our own reading of the specification, so it would share our mistakes. `make interop` puts real operators on a
 private Fulu chain of Prysm v7.1.6 and geth v1.17.5, and lets those judge. Prysm was built without its optional `hashtree` library and its web page.
 
+## On v0.4.0
+
+**2027-01-10**, at `c37c2f30`, on Prysm v7.1.6 and geth v1.17.12. `make -j2 interop` ran once on a clean clone, on 11 cores of a busy machine. **It passed whole**, in 29 minutes.
+
+| Part | Result |
+|---|---|
+| `--simulated` | 96 attestations and 24 blocks, all in time |
+| seven operators | 336 of 336 attestations, **112 of 113 blocks**, and 99.5% of sync bits. The lost block was not traced. `splitkey doctor` passed on the real node, and named its wrong default fee recipient |
+| `--lags` | 192 votes at 1.0013 of a plain client's reward, and 14 of 14 blocks |
+| `--life` | all five commands succeeded, 39 of 39 attestations landed, and the old disks signed nothing |
+
+No judge found a slashing. An earlier run of the seven operators, beside other work on its cores, had **failed** with 330 of 336 attestations.
+
 ## With the pool's log on the chain
 
 **2027-01-08**, on Prysm v7.1.6 and geth v1.17.12, on an AMD EPYC whose load average was 70 to 280. No judge found a slashing. **Each part of `make interop` has passed with the chain's log, but not at one commit, and not as one run.**
