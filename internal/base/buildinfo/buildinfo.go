@@ -10,7 +10,7 @@ import (
 )
 
 // sourceRelease is the release that this source is, or leads up to: the changelog's first heading.
-const sourceRelease = "v0.4.0"
+const sourceRelease = "v0.5.0"
 
 // release is set by the linker in `make release`.
 var release string
