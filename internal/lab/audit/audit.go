@@ -32,6 +32,8 @@ const (
 	ReusedLeaf        // two uses of one leanXMSS leaf could each reach a threshold
 	WrongLeaf         // a partial at a leaf that is not its duty's, or that an earlier process may have used
 	ExitedStake       // Izar exited a validator whose stake no consolidation had moved
+	LateSubmission    // an honest member sent its node a signature after the deadline
+	WrongSignature    // an honest member sent its node a signature that does not verify
 )
 
 func (r Rule) String() string {
@@ -41,6 +43,7 @@ func (r Rule) String() string {
 		WrongBlock: "Wrong block", BlindSigning: "Blind signing", Overlap: "Overlap", WrongTarget: "Wrong target",
 		WrongSource: "Wrong source", UnrevealedPayload: "Unrevealed payload", LostFees: "Lost fees",
 		ReusedLeaf: "Reused leaf", WrongLeaf: "Wrong leaf", ExitedStake: "Exited stake",
+		LateSubmission: "Late submission", WrongSignature: "Wrong signature",
 	}[r]
 }
 
@@ -90,6 +93,7 @@ func Judge(dir string) (*Result, error) {
 		r.checkDoublePartials(v)
 		r.checkCheckpoints(v)
 		r.checkPartialsBehindSignatures(v)
+		r.checkSubmissions(v)
 		for _, p := range v.partials {
 			r.checkRelease(v, p)
 			r.checkStores(v, p)

@@ -35,6 +35,16 @@
 // both bounds, an event's size is that of its own offset plus those of the operator's other offsets that overlap or meet
 // that event.
 //
+// # Submissions
+//
+// Every copy of an attestation or a block is judged that a member sent who was never Byzantine:
+//
+//   - Late submission: it reached that member's node over 100 ms after the deadline. A pause that covers the deadline
+//     moves it to the pause's end, and a faulty clock by as much as it is behind.
+//   - Wrong signature: its signature is not that validator's.
+//
+// A partial is not late by the time for which its receiver has just stood still, which that process measures itself.
+//
 // # Heads, targets and sources
 //
 // A member is misled in a slot if it is under `lie`, `twin`, `fork`, `bait` or `syncing`. A run fails on any of these:

@@ -171,7 +171,7 @@ func TestExtraDuties(t *testing.T) {
 				{Fork: ethspec.Fork{Version: f.cluster.ForkVersion}, DeadlineMS: deadlineMS},
 				{Fork: ethspec.Fork{Version: duty.Version{9}, Epoch: 11}, DeadlineMS: deadlineMS},
 			}
-		}, []Rule{Liveness, KeysAndRecord}},
+		}, []Rule{Liveness, KeysAndRecord, WrongSignature}},
 		{"signing on an optimistic node", func(f *fixture) { f.fault(1, scenario.Optimistic, at(1, 0), at(4, 0)) }, []Rule{BlindSigning}},
 		{"a node that has just begun to sync", func(f *fixture) { f.fault(1, scenario.Syncing, at(1, 1), at(4, 0)) }, nil},
 	}

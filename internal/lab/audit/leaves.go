@@ -108,7 +108,16 @@ func (r *run) bookPartials(v *validator) leafBook {
 }
 
 // leafFlaw returns why a partial must not be at its leaf, or "".
+// In a run that began on other programs, one that names no release must break the rules of both that it may be of.
 func (r *run) leafFlaw(v *validator, u record.Use) string {
+	if u.Release == "" && r.launcher.OtherPrograms && r.leafFlawUnder(v, u, false) == "" {
+		return ""
+	}
+	return r.leafFlawUnder(v, u, true)
+}
+
+// leafFlawUnder judges by today's rules, or by those of v0.3.1, which has no reserves and no notes.
+func (r *run) leafFlawUnder(v *validator, u record.Use, today bool) string {
 	if u.Leaf == 0 || u.Leaf >= v.xmss.Leaves {
 		return "which no duty has"
 	}
@@ -128,13 +137,13 @@ func (r *run) leafFlaw(v *validator, u record.Use) string {
 	justBefore := func(f scenario.Fault) bool {
 		return f.Do == scenario.Kill && f.ToMS <= u.AtMS && u.Slot <= r.slotAt(f.ToMS)+1
 	}
-	isReserve := (r.chain.EpochOf(u.Slot)-born)/periodEpochs*width >= leavesAtHand && !r.launcher.OtherPrograms // v0.3.1 has none
+	isReserve := (r.chain.EpochOf(u.Slot)-born)/periodEpochs*width >= leavesAtHand && today
 	switch {
 	case u.Kind != laneKinds[(place-periodEpochs)/width]:
 		return "which is for another kind of duty"
 	case u.AtMS+graceMS < bornMS:
 		return "before that leaf's period began"
-	case slices.ContainsFunc(r.faults[u.From], justBefore) && !r.launcher.OtherPrograms: // v0.3.1 has no such rule
+	case slices.ContainsFunc(r.faults[u.From], justBefore) && today:
 		return "in the slot after its start, which an earlier process's note may cover"
 	case isReserve && r.lacksAShare(v, u):
 		return "a reserve, for which a member that was silent in that slot cannot have sent its share"

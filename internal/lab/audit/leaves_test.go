@@ -140,6 +140,29 @@ func TestEachMisuseOfAReserveIsFound(t *testing.T) {
 	}
 }
 
+func TestAPartialOfAnUnknownReleaseMustBreakTheRulesOfBoth(t *testing.T) {
+	down := func(operator uint32, toMS int64) scenario.Fault {
+		return scenario.Fault{Operator: operator, Do: scenario.Kill, FromMS: 170_000, ToMS: toMS}
+	}
+	for name, test := range map[string]struct {
+		faults   scenario.Faults
+		release  string
+		findings int
+	}{
+		"a reserve that was regained":    {scenario.Faults{down(1, 185_000), down(2, 185_000)}, "", 0},
+		"beside a dead member":           {scenario.Faults{down(4, 300_000)}, "", 0},
+		"the same, by this release":      {scenario.Faults{down(4, 300_000)}, "v0.5.0", 1},
+		"what neither release could get": {scenario.Faults{down(1, 185_000), down(2, 185_000), down(3, 185_000)}, "", 1},
+	} {
+		r, v := izarRun(t, test.faults...)
+		r.launcher.OtherPrograms, v.xmss.Width, v.xmss.Leaves = true, 6, 128
+		v.uses = []record.Use{{AtMS: 210_000, From: 1, Kind: duty.KindProposal.String(), Slot: 21, Leaf: 9, Release: test.release}}
+		if r.checkLeaves(); len(r.result.Findings) != test.findings {
+			t.Errorf("%s: found %v", name, r.result.Findings)
+		}
+	}
+}
+
 func TestUnderIzarOnlyLeavesThatCannotBeRegainedExcuseBlocks(t *testing.T) {
 	r, v := izarRun(t, killed(1, 2, scenario.DiskIntact), killed(2, 8, scenario.DiskIntact),
 		killed(1, 24, scenario.DiskIntact), killed(2, 24, scenario.DiskIntact))

@@ -46,6 +46,7 @@ type validator struct {
 	// What verifySignatures found valid, in order of first arrival.
 	submissions []*signed
 	partials    []*signed // of members that were never Byzantine
+	forgeries   []*signed // the submissions that it found invalid
 }
 
 // tolerance returns the f of a committee of 3f + 1.

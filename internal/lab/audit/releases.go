@@ -54,7 +54,7 @@ func (r *run) outranDisk(p *signed) string {
 	return ""
 }
 
-// cameLate excuses a partial whose sender or receiver was faulty for its slot.
+// cameLate excuses a partial whose sender or receiver was faulty for its slot, and the time for which the receiver had stood still.
 // Real packets can be under way for long, so with them the moment at which the partial left counts.
 func (r *run) cameLate(p *signed) string {
 	slot := ethspec.SlotOf(p.message)
@@ -64,7 +64,7 @@ func (r *run) cameLate(p *signed) string {
 		return unhealthy(f) && f.Touches(r.cluster.StartMS(slot)-r.cluster.SlotMS, r.cluster.DueMS(slot))
 	}
 	for _, got := range p.receipts {
-		moment := got.atMS
+		moment := got.atMS - got.stoodMS
 		verb := "reached"
 		if got.sentMS != 0 && r.scenario.InNamespaces() {
 			moment = got.sentMS

@@ -42,7 +42,7 @@ func TestSlashableOnChain(t *testing.T) {
 		{"the same source and a later target", onChain(link(10, 12)), nil},
 		{"the same vote again", onChain(vote(0)), nil},
 		{"a block for another slot", onChain(block(8, 2)), nil},
-		{"forged double vote", func(f *fixture) { f.submit(0, otherVote(0), 400).Signature = f.sign(0, 1, otherVote(0)) }, nil},
+		{"forged double vote", func(f *fixture) { f.submit(0, otherVote(0), 400).Signature = f.sign(0, 1, otherVote(0)) }, []Rule{WrongSignature}},
 	})
 }
 
@@ -108,7 +108,7 @@ func TestDoublePartial(t *testing.T) {
 		{"on a message that the receiver never learnt", func(f *fixture) {
 			f.release(0, otherVote(0), 250, 2).Message = nil
 			f.submit(0, otherVote(0), 400).Signature = f.sign(0, 1, vote(0))
-		}, double},
+		}, []Rule{DoublePartial, WrongSignature}},
 		{"across a restart", after(scenario.DiskIntact, at(1, 500), at(1, 600)), double},
 		{"across a power cut", after(scenario.DiskPowerLoss, at(1, 500), at(1, 600)), double},
 		{"across an old disk", after(scenario.DiskStale, at(1, 500), at(1, 600)), nil},
@@ -178,6 +178,8 @@ func TestUnsafeRelease(t *testing.T) {
 		{"late to a receiver paused after the deadline", late(limit+1, func(f *fixture) {
 			f.fault(receiver, scenario.Pause, at(1, deadlineMS+10), at(1, limit+1))
 		}), unsafe},
+		{"late to a receiver that had stood still", func(f *fixture) { f.release(1, vote(1), limit+900, 2).StoodMS = 900 }, nil},
+		{"later than its standstill explains", func(f *fixture) { f.release(1, vote(1), limit+901, 2).StoodMS = 900 }, unsafe},
 		{"late from a sender that failed only afterwards", late(limit+500, during(scenario.Slow, limit+1, slotMS, 9000)), unsafe},
 	})
 }

@@ -27,9 +27,10 @@ type claim struct {
 
 // sighting is one arrival of a signature.
 type sighting struct {
-	atMS   int64
-	by     uint32
-	sentMS int64 // 0 if the record does not say
+	atMS    int64
+	by      uint32 // the receiver; of a whole signature, the operator whose node it reached, if the record says
+	sentMS  int64  // when it left, or reached that node; 0 if the record does not say
+	stoodMS int64  // how long the receiver had just stood still
 }
 
 // signed is a signature, or a partial one, on a known message.
@@ -55,7 +56,7 @@ func (r *run) loadSignatures(dir string) error {
 		if i == 0 {
 			errs[i] = record.Submissions.Each(dir, func(s record.Submission) {
 				if v := r.byIndex[s.Validator]; v != nil && s.Message != nil {
-					v.add(claim{theChain, s.Message, string(s.Signature)}, sighting{atMS: s.AtMS, by: theChain})
+					v.add(claim{theChain, s.Message, string(s.Signature)}, sighting{atMS: s.AtMS, by: s.By, sentMS: s.ReachedMS})
 				}
 			})
 			return
@@ -63,7 +64,7 @@ func (r *run) loadSignatures(dir string) error {
 		file := files[i-1]
 		errs[i] = file.Each(func(p record.Partial) {
 			if v := r.byIndex[p.Validator]; v != nil && !r.byzantine[p.From] && v.hasMember(p.From) {
-				v.add(claim{p.From, p.Message, string(p.Signature)}, sighting{p.AtMS, file.Receiver, p.SentMS})
+				v.add(claim{p.From, p.Message, string(p.Signature)}, sighting{p.AtMS, file.Receiver, p.SentMS, p.StoodMS})
 			}
 		})
 	})
@@ -102,10 +103,13 @@ func (r *run) verifySignatures() {
 				v.submissions = append(v.submissions, s)
 			case s.valid:
 				v.partials = append(v.partials, s)
+			case s.from == theChain:
+				v.forgeries = append(v.forgeries, s)
 			}
 		}
 		slices.SortStableFunc(v.submissions, byArrival)
 		slices.SortStableFunc(v.partials, byArrival)
+		slices.SortStableFunc(v.forgeries, byArrival)
 	}
 }
 
@@ -123,6 +127,8 @@ func (r *run) verifyUnderIzar(v *validator) {
 		if c.from == theChain {
 			if r.network.ClaimIn(slot, v.keys(), r.network.Slashable(c.message), []byte(c.signature)).True() {
 				v.submissions = append(v.submissions, s)
+			} else {
+				v.forgeries = append(v.forgeries, s)
 			}
 			continue
 		}
@@ -146,6 +152,9 @@ func (v *validator) candidates() []*signed {
 		if len(c.signature) != len(tbls.Signature{}) {
 			compressed, err := tbls.ParseSignature([]byte(c.signature))
 			if err != nil {
+				if c.from == theChain {
+					v.forgeries = append(v.forgeries, &signed{claim: c, receipts: receipts})
+				}
 				continue
 			}
 			c.signature = string(compressed[:])

@@ -25,6 +25,7 @@ type call struct {
 	request *http.Request
 	body    []byte
 	view    View
+	reached time.Time // when its last byte came
 }
 
 func (s *server) beaconRoutes() map[string]func(*call) error {
@@ -106,6 +107,7 @@ func (s *server) node(serve func(*call) error) handler {
 		if err != nil {
 			return badRequest(err)
 		}
+		reached := reachedAt(r)
 		view, err := s.whenUp(r.Context(), uint32(operator), s.takenUp(uint32(operator)))
 		if err != nil {
 			return err
@@ -113,7 +115,7 @@ func (s *server) node(serve func(*call) error) handler {
 		if s.Plan.HasIzar() {
 			s.catchUp()
 		}
-		c := &call{w, r, body, view}
+		c := &call{w, r, body, view, reached}
 		if slot, named := c.stateSlot(); named && !s.hasState(view, slot) {
 			return errNoState
 		}

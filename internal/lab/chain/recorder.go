@@ -22,6 +22,8 @@ type submission struct {
 	message   duty.Message
 	signature []byte
 	at        time.Time
+	by        uint32    // the operator whose node it reached
+	reached   time.Time // and when, before that node's faults
 	block     *record.Block
 }
 
@@ -193,6 +195,9 @@ func (rec *recorder) judgeSubmissions(queue []submission) {
 		kind, _ := record.KindOf(s.duty.Kind)
 		lines[i] = record.Submission{
 			AtMS: s.at.UnixMilli(), Kind: kind, Validator: s.duty.Validator, Message: s.message, Signature: s.signature, Verdict: verdict,
+		}
+		if s.by != 0 {
+			lines[i].By, lines[i].ReachedMS = s.by, s.reached.UnixMilli()
 		}
 	}
 	rec.failure = cmp.Or(rec.failure, rec.submissions.Append(lines...))

@@ -110,7 +110,7 @@ func Serve(ctx context.Context, listener net.Listener, cfg Config) error {
 	if s.OnListen != nil {
 		s.OnListen(mux)
 	}
-	web := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	web := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute, ConnContext: withConn}
 
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup

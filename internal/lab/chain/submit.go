@@ -123,6 +123,7 @@ func (s *server) take(c *call, submissions ...submission) error {
 			return badRequest(fmt.Errorf("a signature of slot %d has %d bytes", submissions[i].duty.Slot, size))
 		}
 		submissions[i].at = s.start.Add(c.view.at)
+		submissions[i].by, submissions[i].reached = c.view.operator, c.reached
 		if s.Plan.OwnBlocks && submissions[i].block != nil {
 			submissions[i].at = s.start.Add(s.landBlock(submissions[i]))
 			s.handOwnBlock(c.view.operator, submissions[i].duty.Slot, submissions[i].block.Root)

@@ -36,6 +36,8 @@ type briefing struct {
 	SyncedCopy faults.SyncedCopy  // empty for a twin, which no kill touches
 	Adversary  *adversaryBriefing // for a Byzantine operator
 	TPM        *tpmBriefing       // for an operator that has one
+
+	standstills *faults.Standstills // of a real process that records partials
 }
 
 // needsSeams reports whether an operator cannot run as the plain `splitkey run`.
@@ -109,6 +111,9 @@ func work(ctx context.Context, dir string, input io.Reader, log io.Writer) error
 	} else if len(b.Timetable.Faults) > 0 {
 		go b.learnStart(ctx)
 	}
+	if b.Record != "" {
+		b.standstills = faults.WatchStandstills(ctx)
+	}
 	logger := config.OpenLog(log)
 	defer logger.Close()
 	seams, err := b.seams(operator.Seams{FS: disk.Kept}, logger.Logger, fail)
@@ -148,7 +153,7 @@ func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)
 		if err != nil {
 			return seams, err
 		}
-		seams.Links = faults.Tap(seams.Links, keep)
+		seams.Links = faults.Tap(seams.Links, b.noteStandstills(keep))
 	}
 	if b.Uses {
 		file, err := record.CreateUses(b.Record, b.Timetable.Operator)
@@ -175,6 +180,19 @@ func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)
 func (b *briefing) keepPartials(dir string, fail func(error)) (func(...record.Partial), error) {
 	file, err := record.CreatePartials(dir, b.Timetable.Operator) // unbuffered, so it needs no closing
 	return appendTo(file, fail), err
+}
+
+func (b *briefing) noteStandstills(keep func(...record.Partial)) func(...record.Partial) {
+	if b.standstills == nil {
+		return keep
+	}
+	return func(partials ...record.Partial) {
+		stood := b.standstills.Latest(time.Now())
+		for i := range partials {
+			partials[i].StoodMS = stood.Milliseconds()
+		}
+		keep(partials...)
+	}
 }
 
 func appendTo[T any](file *record.Appender[T], fail func(error)) func(...T) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/buildinfo"
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/wire"
 	"github.com/splitkey/splitkey/internal/lab/record"
@@ -56,6 +57,7 @@ func TapUses(open Opener, self uint32, keep func(...record.Use)) Opener {
 			uses[i] = record.Use{
 				AtMS: time.Now().UnixMilli(), From: self, Kind: leaves.Instance.Kind.String(), Slot: leaves.Instance.Slot,
 				Validator: p.Validator, Leaf: p.Leaf, Root: p.Root, Randomizer: p.Randomizer[:], Partial: sha256.Sum256(p.Share),
+				Release: buildinfo.Version(),
 			}
 		}
 		keep(uses...)

@@ -43,6 +43,7 @@ type Use struct {
 	Root       duty.Root           `json:"signing_root"`
 	Randomizer Hex                 `json:"randomizer"`
 	Partial    duty.Root           `json:"partial_sha256"`
+	Release    string              `json:"release,omitempty"` // of the sender; those before v0.5.0 name none
 }
 
 // IzarReport is the audit's account of the fork, and of the duties under it.

@@ -17,9 +17,9 @@ var (
 	vote     = duty.Attestation{Slot: 9, Index: 1, Head: duty.Root{1}, Source: duty.Checkpoint{Epoch: 1}, Target: duty.Checkpoint{Epoch: 2}}
 	header   = duty.Header{Slot: 9, Proposer: 4, ParentRoot: duty.Root{1}, StateRoot: duty.Root{2}, BodyRoot: duty.Root{3}}
 	partials = []Partial{
-		{1, 2, Attestation, 4, vote, Hex{5}, 0, 0},
-		{2, 3, Proposal, 4, header, Hex{6}, 1, 0},
-		{3, 3, Proposal, 4, nil, Hex{7}, 0, 0},
+		{1, 2, Attestation, 4, vote, Hex{5}, 0, 0, 0},
+		{2, 3, Proposal, 4, header, Hex{6}, 1, 0, 0},
+		{3, 3, Proposal, 4, nil, Hex{7}, 0, 0, 0},
 	}
 )
 
@@ -38,7 +38,7 @@ func TestKeysAreTheFormats(t *testing.T) {
 		`{"slot":1,"operator":2,"at_ms":3}`:                                                         Import{Slot: 1, Operator: 2, AtMS: 3},
 		`{"kind":"proposal","validator":1,"slot":2}`:                                                Duty{Proposal, 1, 2},
 		`{"at_ms":3,"from":3,"kind":"proposal","validator":4,"message":null,"signature":"0x07"}`:    partials[2],
-		`{"at_ms":1,"kind":"proposal","validator":2,"message":null,"signature":"0x","verdict":"a"}`: Submission{1, Proposal, 2, nil, nil, "a"},
+		`{"at_ms":1,"kind":"proposal","validator":2,"message":null,"signature":"0x","verdict":"a"}`: Submission{1, Proposal, 2, nil, nil, "a", 0, 0},
 		`{"at_ms":2,"from":0,"kind":"proposal","validator":0,"message":null,"signature":"0x","sent_ms":1}`: Partial{
 			AtMS: 2, Kind: Proposal, SentMS: 1,
 		},
@@ -63,7 +63,7 @@ func TestBufferedLinesArriveByClose(t *testing.T) {
 	appender, err := Submissions.Create(dir)
 	must(t, err)
 	for i := range int64(1000) { // more than a buffer
-		two := []Submission{{i, Attestation, 1, vote, Hex{1}, "ok"}, {i, Proposal, 4, header, Hex{2}, "late"}}
+		two := []Submission{{i, Attestation, 1, vote, Hex{1}, "ok", 0, 0}, {i, Proposal, 4, header, Hex{2}, "late", 0, 0}}
 		must(t, appender.Append(two...))
 		want = append(want, two...)
 	}

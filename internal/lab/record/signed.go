@@ -40,6 +40,11 @@ type Submission struct {
 	Message   duty.Message        `json:"message"` // a duty.Attestation or a duty.Header
 	Signature Hex                 `json:"signature"`
 	Verdict   string              `json:"verdict"`
+
+	// By is the operator whose node it reached, and ReachedMS is when. The node's own faults can put AtMS later.
+	// Both are 0 for a node that is no operator's.
+	By        uint32 `json:"by,omitempty"`
+	ReachedMS int64  `json:"reached_ms,omitempty"`
 }
 
 // Partial is a partial signature as it came off a link, before any check.
@@ -53,6 +58,8 @@ type Partial struct {
 
 	SentMS int64  `json:"sent_ms,omitempty"` // when it left the sender; only with real packets
 	To     uint32 `json:"to,omitempty"`      // only in the sender's own notes, from which SentMS is taken
+
+	StoodMS int64 `json:"stood_ms,omitempty"` // how long the receiver had just stood still
 }
 
 // anyMessage has the fields of both kinds of message, so that a line is parsed in one pass.
