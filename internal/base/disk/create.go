@@ -17,6 +17,9 @@ var errTaken = errors.New("another process is writing it: try again when that ha
 // The new file is locked while it is open, so that nobody takes it for the leavings of a crash.
 func (d folder) Create(name string) (File, error) {
 	path := d.path(name)
+	if err := CheckInPlace(path); err != nil {
+		return nil, err
+	}
 	for end := time.Now().Add(writerWait); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		f, err := createLocked(path)
 		if errors.Is(err, os.ErrExist) {

@@ -25,6 +25,9 @@ func OS(dir string) (FS, error) {
 	case !errors.Is(err, os.ErrNotExist) || parent == dir:
 		return nil, err
 	}
+	if err := CheckInPlace(dir); err != nil {
+		return nil, err
+	}
 	above, err := OS(parent)
 	if err != nil {
 		return nil, err
@@ -132,6 +135,7 @@ func LockFile(dir string) (*os.File, error) {
 }
 
 // LockItself is Lock by the folder's own inode, so that no removal of a file ends the claim. The two do not exclude each other.
+// Until the result is closed, this process makes files under that path only in that folder: see CheckInPlace.
 func LockItself(dir string) (io.Closer, error) {
 	f, err := os.Open(itself(dir))
 	if err == nil {
@@ -140,7 +144,7 @@ func LockItself(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return heldLock{f}, nil
+	return claimFolder(dir, f)
 }
 
 // hold locks a file, or closes it.

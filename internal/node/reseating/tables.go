@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/base/xmss"
@@ -104,7 +105,10 @@ func (a *Agent) fetchTable(ctx context.Context, validatorID sharedb.ValidatorID,
 		return keyenv.ErrNoLog
 	}
 	lineups, err := h.Certificate.Lineups(log, log.Validator(validatorID.Number))
-	if err := errors.Join(err, os.MkdirAll(string(a.tables), 0o700)); err != nil {
+	if err != nil {
+		return err
+	}
+	if _, err := disk.OS(string(a.tables)); err != nil {
 		return err
 	}
 	for _, seat := range rand.Perm(txmss.Members) {
