@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/splitkey/splitkey/internal/base/wait"
 )
 
@@ -29,6 +31,10 @@ const (
 
 	pingInterval = 5 * time.Second
 	silenceLimit = 30 * time.Second
+
+	// mostSteps is how many frames and reads, together, we take from a connection in a second. Each costs microseconds
+	// however short it is, and a gigabit of whole frames needs about half as many.
+	mostSteps = 20_000
 )
 
 // A frame is a byte and a 32-bit count. Under creditFrame, the byte names a stream, and so many of its bytes follow.
@@ -115,9 +121,11 @@ func (c *Conn) fail(err error) {
 
 // readFrames never waits for a stream's reader, so that no stream holds up another.
 func (c *Conn) readFrames() error {
-	in, header := bufio.NewReader(c.raw), make([]byte, headerSize)
+	const tlsRecord = 16 << 10
+	budget := &stepBudget{raw: c.raw, limiter: rate.NewLimiter(mostSteps, mostSteps)}
+	in, header := bufio.NewReaderSize(budget, tlsRecord), make([]byte, headerSize)
 	var payload bytes.Buffer // grows only as the bytes come
-	for {
+	for ; ; budget.spend() {
 		if err := c.raw.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
 			return err
 		}
@@ -126,7 +134,7 @@ func (c *Conn) readFrames() error {
 		}
 		kind, count := header[0], int(binary.BigEndian.Uint32(header[1:]))
 		if kind < creditFrame {
-			if count > longestFrame {
+			if count == 0 || count > longestFrame {
 				return errBroken
 			}
 			payload.Reset()
@@ -137,6 +145,26 @@ func (c *Conn) readFrames() error {
 		if !c.take(kind, count, payload.Bytes()) {
 			return errBroken
 		}
+	}
+}
+
+// stepBudget holds a connection's reader to mostSteps. TCP then holds up the other end.
+type stepBudget struct {
+	raw     io.Reader
+	limiter *rate.Limiter
+	unpaid  int
+}
+
+func (b *stepBudget) Read(p []byte) (int, error) {
+	b.spend()
+	return b.raw.Read(p)
+}
+
+// spend pays for many steps at once, since a sleep costs more than a step.
+func (b *stepBudget) spend() {
+	if b.unpaid++; b.unpaid == mostSteps/100 {
+		time.Sleep(b.limiter.ReserveN(time.Now(), b.unpaid).Delay())
+		b.unpaid = 0
 	}
 }
 

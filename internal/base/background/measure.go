@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -75,17 +76,23 @@ func (u *Uplink) total() int64 {
 	return u.carried
 }
 
-// Swallow takes a probe, within the cap, and closes the connection.
+// Swallow takes a probe, within the cap, and closes the connection. It ends one that goes on although it is fast enough.
 func (u *Uplink) Swallow(raw net.Conn) {
 	conn := u.NewConn(raw, probeStreams)
 	defer conn.Close()
 	defer time.AfterFunc(ProbeTime*3/2, conn.Close).Stop()
 	var readers sync.WaitGroup
+	var taken atomic.Int64
+	began := time.Now()
 	for stream := range probeStreams {
 		readers.Go(func() {
 			in := conn.Download(stream)
-			for piece, err := make([]byte, 16<<10), error(nil); err == nil; {
-				_, err = in.Read(piece)
+			for piece := make([]byte, 16<<10); ; {
+				count, err := in.Read(piece)
+				if err != nil || float64(taken.Add(int64(count))) > fastest*time.Since(began).Seconds()+4*fastestBurst {
+					conn.Close()
+					return
+				}
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
@@ -20,6 +21,8 @@ const (
 	speedLife = 24 * time.Hour
 	// mostProbes bounds the memory of the probes that we take at once.
 	mostProbes = 2 * keyapi.MostProbed
+	// probesOfAKey allows for a restart, a failure and a change of the cap. probesOfAll bounds those of keys that a pool makes up.
+	probesOfAKey, probesOfAll = 4, 256
 	// probeCallTime leaves a probe time within a pool's usual timeout.
 	probeCallTime = 3 * time.Second
 )
@@ -28,26 +31,57 @@ const (
 type gauge struct {
 	taking chan struct{} // a value for each probe that we take
 
+	mu    sync.Mutex
+	taken []probe // in the last speedLife
+
 	measuring chan struct{} // a lock for the rest, which is held across waits
 	speed     keyapi.Speed
 	at        time.Time
 	capMbit   uint32 // at that time
 }
 
+type probe struct {
+	from manifest.Key
+	at   time.Time
+}
+
 func newGauge() gauge {
 	return gauge{taking: make(chan struct{}, mostProbes), measuring: make(chan struct{}, 1)}
 }
 
-// TakeProbe is the Takeover of keyapi.TakeProbe.
-func (a *Agent) TakeProbe(ctx context.Context, conn net.Conn) error {
-	select {
-	case a.gauge.taking <- struct{}{}:
-		defer func() { <-a.gauge.taking }()
-		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-		a.uplink.Swallow(conn)
-	default:
+// TakeProbe answers keyapi.TakeProbe.
+func (a *Agent) TakeProbe(caller manifest.Key) (Takeover, error) {
+	if !a.gauge.admit(caller, time.Now()) {
+		return nil, errors.New("we have taken enough of your probes for now")
 	}
-	return nil
+	return func(ctx context.Context, conn net.Conn) error {
+		select {
+		case a.gauge.taking <- struct{}{}:
+			defer func() { <-a.gauge.taking }()
+			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+			a.uplink.Swallow(conn)
+		default:
+		}
+		return nil
+	}, nil
+}
+
+// admit gives each key probesOfAKey probes in a speedLife.
+func (g *gauge) admit(caller manifest.Key, now time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.taken = slices.DeleteFunc(g.taken, func(p probe) bool { return now.Sub(p.at) >= speedLife })
+	callers := 0
+	for _, p := range g.taken {
+		if p.from == caller {
+			callers++
+		}
+	}
+	if callers >= probesOfAKey || len(g.taken) >= probesOfAll {
+		return false
+	}
+	g.taken = append(g.taken, probe{caller, now})
+	return true
 }
 
 // Speed answers keyapi.MeasureSpeed.

@@ -51,12 +51,12 @@ func init() {
 		pc.takeover, err = pc.m.ceremonies.SendTable(pc.log.Head, pc.caller.key, q)
 		return none, err
 	})
-	servesOne(keyapi.TakeProbe, nothing, func(pc *poolConnection, _ keyapi.None) (none keyapi.None, _ error) {
+	servesOne(keyapi.TakeProbe, nothing, func(pc *poolConnection, _ keyapi.None) (none keyapi.None, err error) {
 		if !pc.kind().isOperator {
 			return none, errors.New("only the pool's operators may probe us")
 		}
-		pc.takeover = pc.m.ceremonies.TakeProbe
-		return none, nil
+		pc.takeover, err = pc.m.ceremonies.TakeProbe(pc.caller.key)
+		return none, err
 	})
 	servesOne(keyapi.MeasureSpeed, hotKey, func(pc *poolConnection, peers []cluster.OperatorID) (keyapi.Speed, error) {
 		return pc.m.ceremonies.Speed(pc.log.Head, peers)
