@@ -124,6 +124,9 @@ func (o *options) reissueRecord(
 		return record, err
 	}
 	last := operator.LatestRecord(o.dir, db.Contents())
+	if err := operator.CheckSlotsOf(o.dir, db.Contents(), last); err != nil { // the vault's record is about to be replaced
+		return record, err
+	}
 	if record = amend(operator.WithLatestAddresses(o.dir, last)); !reflect.DeepEqual(record, last) {
 		record.Sequence = max(record.Sequence, last.Sequence+1)
 		if record, err = record.Sign(db.Contents().Identity); err != nil {

@@ -17,6 +17,6 @@ A member that has no spec yet, or whose peer has none or runs v0.3.1, takes the 
 
 **Cost.** None in duties. An operator with shares of a pool whose own spec is wrong cannot be corrected, and must be made anew.
 
-**Not covered.** A start goes ahead if v0.3.1 has changed the spec and the definition is lost too.
+**Later.** A start went ahead if v0.3.1 had changed the spec and the definition was lost too: [S3500](S3500.md).
 
 **Tests.** `TestNoChainSpecRenumbersTheSlotsOfAPoolsShares`, and the mutant `shares-sign-by-any-genesis`. `TestAMemberWithALateGenesisPlansNoEpochThatItsPeersHadReached` failed first. They have replaced the marked test, which gave the recovery another chain directly, under both checks.

@@ -72,6 +72,12 @@ func LatestRecord(dir string, contents *sharedb.Contents) manifest.OperatorRecor
 	return contents.Record
 }
 
+// CheckSlotsOf is checkSlotsStay for a record in the folder, which v0.3.1 may have given any chain spec.
+// The vault's record is from before that.
+func CheckSlotsOf(dir string, contents *sharedb.Contents, record manifest.OperatorRecord) error {
+	return checkSlotsStay(dir, contents, contents.Record, record)
+}
+
 // checkSlotsStay fails if a record's chain spec would count the slots of a pool's shares in another way than that pool does.
 // Every image of a disk must number the slots alike, or one of them owns an epoch that another has planned.
 // A pool whose definition is lost is taken to count as the earlier record does.

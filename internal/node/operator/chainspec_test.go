@@ -28,7 +28,7 @@ func TestNoChainSpecRenumbersTheSlotsOfAPoolsShares(t *testing.T) {
 		"a late genesis":             {change: late, file: "pool.json", atConfirming: otherSlots, atAStart: otherSlots},
 		"an early genesis":           {change: func(s *duty.ChainSpec) { s.GenesisTime-- }, file: "pool.json", atConfirming: otherSlots, atAStart: otherSlots},
 		"a stopped pool":             {change: late, file: "pool.json" + logkeeper.StoppedSuffix, atConfirming: otherSlots, atAStart: otherSlots},
-		"a lost definition":          {change: late, file: "lost", atConfirming: lost},
+		"a lost definition":          {change: late, file: "lost", atConfirming: lost, atAStart: lost},
 		"only another deadline":      {change: func(s *duty.ChainSpec) { s.AttestationDue++ }, file: "pool.json"},
 		"no shares yet":              {change: late, file: "pool.json", noShares: true},
 		"a pool from before genesis": {change: late, file: "pool.json", beforeChain: true},

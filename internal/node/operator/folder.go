@@ -102,7 +102,7 @@ func (o *operator) checkOwnRecord() error {
 		return fmt.Errorf("%s is not the record of the operator in %s, whose name is %s: put its own record back",
 			RecordFile, sharedb.File, own.Name)
 	}
-	return checkSlotsStay(o.dir, o.shareDB.Contents(), o.record, o.record)
+	return CheckSlotsOf(o.dir, o.shareDB.Contents(), o.record)
 }
 
 // finishLastSave only logs a failure. Duties can go on, and the next save writes the vault whole.
