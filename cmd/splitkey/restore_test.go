@@ -46,6 +46,17 @@ func TestOneBackupRestoresTheSettingsAndThePools(t *testing.T) {
 	}
 }
 
+func TestARestoreAdvisesNoServingOfAStoppedPool(t *testing.T) {
+	s := newShell(t)
+	s.ok(s.initPool("p"), "")
+	s.ok("serve --dir f1 p/definition.json", "now serves")
+	s.ok("serve --dir f1 --stop tidewell", "")
+	s.ok("backup --dir f1 copy", "Wrote")
+	s.must(os.Remove("f1/keys.vault"))
+	s.ok("restore copy --dir f1", "It had stopped serving tidewell")
+	s.ok("serve --dir f1 p/definition.json", "This undoes `splitkey serve --stop tidewell`")
+}
+
 func TestARestoreReplacesNoVaultAndJoinsNoStore(t *testing.T) {
 	s := newShell(t)
 	s.newOperator("a")

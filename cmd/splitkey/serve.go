@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -120,6 +122,20 @@ func (o *options) served() (definitions []manifest.PoolDefinition, _ error) {
 	return definitions, nil
 }
 
+// stoppedPools returns the names of the pools that `serve --stop` has ever set aside.
+func (o *options) stoppedPools() (names []string) {
+	entries, _ := os.ReadDir(o.path(operator.PoolsDir)) // served says why it cannot be read
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), ".json"+logkeeper.StoppedSuffix) {
+			continue
+		}
+		if definition, err := manifest.LoadPoolDefinition(o.path(filepath.Join(operator.PoolsDir, entry.Name()))); err == nil {
+			names = append(names, definition.Name)
+		}
+	}
+	return names
+}
+
 func (o *options) serve(
 	cmd *cobra.Command, record manifest.OperatorRecord, served []manifest.PoolDefinition,
 	definition manifest.PoolDefinition,
@@ -145,6 +161,9 @@ func (o *options) serve(
 	}
 	if err := manifest.Save(filepath.Join(o.path(operator.PoolsDir), definition.Name+".json"), definition); err != nil {
 		return err
+	}
+	if slices.Contains(o.stoppedPools(), definition.Name) {
+		cli.Say(cmd, "This undoes `splitkey serve --stop %s`.", definition.Name)
 	}
 	cli.Say(cmd, "%s now serves:", record.Name)
 	cli.DescribeDefinition(cmd, definition)

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -61,6 +62,12 @@ func TestACopyThatEndsBeforeASaveIsRestored(t *testing.T) {
 		if err := os.WriteFile(r.Backup, test.file, 0o600); err != nil {
 			t.Fatal(err)
 		}
+		if _, err := r.Restore(); !errors.Is(err, cmp.Or(test.err, operator.ErrCut)) {
+			t.Errorf("%s, with no word: %v", name, err)
+		} else if _, err := os.Stat(r.Dir); err == nil {
+			t.Errorf("%s: the refusal has made a folder", name)
+		}
+		r.Salvage = true
 		if restored, err := r.Restore(); !errors.Is(err, test.err) {
 			t.Errorf("%s: %v", name, err)
 		} else if err == nil {

@@ -17,6 +17,11 @@ import (
 // ImportHistory forbids a stopped operator all that conflicts with a history. It keeps the history in the vault as well
 // as in the slashing store, since the store may be lost. If the store was corrupt, setAside is its new name.
 func ImportHistory(dir string, db *sharedb.DB, history map[tbls.PublicKey]duty.Watermark) (setAside string, _ error) {
+	if !isOfEarlierRelease(dir) { // the store that we make must not pass for one's
+		if err := MarkUpgraded(dir); err != nil {
+			return "", err
+		}
+	}
 	fs, err := disk.OS(filepath.Join(dir, DataDir))
 	if err != nil {
 		return "", err

@@ -27,7 +27,13 @@ type Restoration struct {
 	Password    vault.Password
 	Overrides   []Override // go into the restored settings
 	TPMDevice   string
+	// Salvage takes what is left of a file that is cut short. Nothing can tell how much such a file lacks.
+	Salvage bool
 }
+
+// ErrCut refuses a file that may be half of an upload, whose whole original still exists.
+var ErrCut = errors.New("the file is cut short, so it may lack any number of shares, and nothing was changed. " +
+	"Copy it again. If there is no whole copy, --salvage restores what is left")
 
 // Restored is what a restore has found.
 type Restored struct {
@@ -85,6 +91,9 @@ func (r Restoration) read() (sealed []byte, restored Restored, err error) {
 	if restored.WasCut = errors.Is(err, vault.ErrDamaged) && !vault.IsUnpaged(sealed); restored.WasCut {
 		if sealed, restored.LostShares, err = sharedb.Salvage(disk.AlreadyRead(r.Backup, sealed), name, r.Password); err == nil {
 			restored.Contents, err = sharedb.Read(disk.AlreadyRead(r.Backup, sealed), name, r.Password)
+		}
+		if err == nil && !r.Salvage {
+			return nil, Restored{}, fmt.Errorf("%s: %w", r.Backup, ErrCut)
 		}
 	}
 	return sealed, restored, err
