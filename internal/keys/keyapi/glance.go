@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
@@ -61,15 +62,17 @@ func (g *Glimpse) pick(h *Holding) int {
 }
 
 func (h *Holding) looksLike(look Holding) bool {
-	flags := func(h *Holding) [9]bool {
+	flags := func(h *Holding) [8]bool {
 		return [...]bool{
-			len(h.Shares) > 0, h.SigningLimit != nil, h.DoppelgangerChecking, h.DoppelgangerBlocked,
+			len(h.Shares) > 0, h.DoppelgangerChecking, h.DoppelgangerBlocked,
 			h.Fenced, h.Withdrawn, h.Uncleared, h.Unindexed, h.Uncarried,
 		}
 	}
 	return flags(h) == flags(&look) && h.NewestFrom == look.NewestFrom && slices.Equal(h.EndedChecks, look.EndedChecks) &&
-		(h.SigningLimit == nil || *h.SigningLimit == *look.SigningLimit)
+		isSame(h.SigningLimit, look.SigningLimit) && isSame(h.Stored, look.Stored)
 }
+
+func isSame(a, b *duty.Watermark) bool { return a == b || a != nil && b != nil && *a == *b }
 
 // Of returns the holding that a look stands for, given a list with just the sharing.
 func (h *Holding) Of(sharing []manifest.Digest) Holding {

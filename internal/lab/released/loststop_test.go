@@ -146,6 +146,26 @@ func TestAMigrationRemembersAVoteThatAnEarlierRunHasSeen(t *testing.T) {
 	})
 }
 
+// The guardian has forgotten the stop, and the key's next client is down throughout the migration.
+func TestAMigrationFindsVotesFromBeforeItsWatch(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	revive(t, "943b0e31", func(r *revival) {
+		r.startAll(released.Operators)
+		key := r.Seen.Validators[theImport].PublicKey
+		r.must(r.lab.SetElsewhere(r.ctx, key, true))
+		time.Sleep(2 * epoch)
+		r.must(r.lab.SetElsewhere(r.ctx, key, false))
+		time.Sleep(4 * epoch)
+		doubted, is := errors.AsType[*migration.DoubtError](r.tryMigration(migration.Choices{NamesAllStops: true}))
+		if !is || len(doubted.Doubts) != 1 || doubted.Doubts[0].Key != key || !doubted.Doubts[0].Halts {
+			r.Fatalf("the migration gives %v", doubted)
+		}
+		r.must(os.Remove(filepath.Join(r.Path("pool"), key.String()+".voted")))
+		r.must(r.tryMigration(migration.Choices{NamesAllStops: true}))
+	})
+}
+
 func TestNoPoolMigratesByANodeThatTellsNoLiveness(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

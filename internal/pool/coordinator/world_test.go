@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -272,4 +273,8 @@ func (*world) SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (m
 
 func (*world) Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error) {
 	return nil, nil
+}
+
+func (*world) Rewards(context.Context, duty.Epoch, []duty.ValidatorIndex) ([]beacon.Reward, error) {
+	return nil, errors.ErrUnsupported
 }

@@ -13,7 +13,20 @@ import (
 func (f *Folder) votingNote(key tbls.PublicKey) string { return f.Path(key.String() + ".voted") }
 
 // NoteVoting notes that a key has voted while the pool awaited its migration, and so had no part in that.
-func (f *Folder) NoteVoting(key tbls.PublicKey) error { return disk.Save(f.votingNote(key), nil) }
+func (f *Folder) NoteVoting(key tbls.PublicKey) error {
+	if err := disk.Save(f.votingNote(key), nil); err != nil {
+		return err
+	}
+	return disk.Save(f.shownNote(key), nil)
+}
+
+func (f *Folder) shownNote(key tbls.PublicKey) string { return f.Path(key.String() + ".shown") }
+
+// HasShownVotesOf reports whether NoteVoting has ever noted a key, even if the guardian has removed that note since.
+func (f *Folder) HasShownVotesOf(key tbls.PublicKey) bool {
+	_, err := os.Stat(f.shownNote(key))
+	return err == nil
+}
 
 // SeenVoting returns those of some keys that NoteVoting has noted.
 func (f *Folder) SeenVoting(keys []tbls.PublicKey) (map[tbls.PublicKey]bool, error) {

@@ -44,7 +44,7 @@ func (l *OldLog) CheckDraft(ctx context.Context, s *store.Store, order *mandate.
 	if err := check(slices.Concat(ofMembers, dropped.doubts, l.lockDoubts())); err != nil {
 		return err
 	}
-	ofVotes, err := liveDoubts(slices.DeleteFunc(resuming, func(key tbls.PublicKey) bool { return !signsOn[key] }), watch)
+	ofVotes, err := liveDoubts(slices.DeleteFunc(resuming.keys(), func(key tbls.PublicKey) bool { return !signsOn[key] }), resuming, watch)
 	return cmp.Or(err, check(ofVotes))
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
@@ -28,7 +29,9 @@ func TestAnIdleImportMigratesOnlyByTheGuardiansWord(t *testing.T) {
 
 func TestAChainThatCannotBeWatchedPassesNoKey(t *testing.T) {
 	f, blind := newFleet(t), errors.New("no node can tell")
-	watch := func([]tbls.PublicKey) ([]tbls.PublicKey, error) { return nil, blind }
+	watch := func([]tbls.PublicKey, map[tbls.PublicKey]duty.Epoch) (_, _ []tbls.PublicKey, _ error) {
+		return nil, nil, blind
+	}
 	choices := Choices{NamesAllStops: true, Accepted: []tbls.PublicKey{key}}
 	_, drafting := f.read(manifest.Digest{}).Opening(t.Context(), f.store(), present, choices, watch)
 	sending := f.read(manifest.Digest{}).CheckDraft(t.Context(), f.store(), testpool.Must(f.draft(choices)), watch)
