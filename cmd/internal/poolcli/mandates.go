@@ -225,7 +225,9 @@ func (p openPool) apply(ctx context.Context, file *mandatefile.File) error {
 	cli.Return(p.cmd, outcomeResult{})
 	cli.Say(p.cmd, "The log has %s.", cli.Counted(len(mandates), "mandate"))
 	if len(mandates[0].Revoke) > 0 {
-		p.sayStillDelegated(file.RevokesSome)
+		for _, key := range p.KeysStillDelegated() {
+			p.cmd.PrintErrf("The key %v still has its delegation.\n", key)
+		}
 	}
 	if mandates[0].Policy != nil {
 		if err := p.sayOwedPolicies(); err != nil {
@@ -248,15 +250,4 @@ func (p openPool) apply(ctx context.Context, file *mandatefile.File) error {
 		return nil
 	}
 	return p.reportResumed(p.ResumeOrdered(ctx, mandates...))
-}
-
-// sayStillDelegated lists what a revocation has left. An earlier release's draft may not say whether that is intended.
-func (p openPool) sayStillDelegated(isIntended bool) {
-	left := p.KeysStillDelegated()
-	for _, key := range left {
-		p.cmd.PrintErrf("The key %v still has its delegation.\n", key)
-	}
-	if len(left) > 0 && !isIntended {
-		p.cmd.PrintErrln("WARNING: If this draft was to end all delegations, run `splitkey pool revoke --all` again.")
-	}
 }

@@ -26,6 +26,7 @@ func ruleCommand(o *poolOptions) *cobra.Command {
 "pool serve --auto-replace" then carries it out, with no guardian.
 A member is replaced once a threshold of its committee has found it dead, or a cheat, for the policy's time.
 Nobody is replaced in an outage. The policy fills at most f seats of a committee (1 of 4, 2 of 7).
+A spare counts against those until you accept it: sign the policy without it, and refresh its committees.
 
 ` + aboutSpares,
 		Example: "  splitkey pool auto-replace --spares erin,frank --after 6h --guardian /media/usb/guardian.vault",

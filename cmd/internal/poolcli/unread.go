@@ -14,13 +14,16 @@ func (p openPool) joinUnread(err error, needsWholeLog bool) error {
 	if code == cli.Interrupted {
 		return err
 	}
-	for _, failure := range []error{unread.Log, unread.Store, unread.Unconfirmed} {
+	for _, failure := range []error{unread.Log, unread.Store, unread.Unconfirmed, unread.Notice} {
 		if failure != nil {
 			cli.NoteUnread(p.cmd, failure.Error())
 		}
 	}
 	if len(unread.Operators) > 0 {
 		cli.NoteUnread(p.cmd, "these operators do not answer: "+p.names().list(unread.Operators))
+	}
+	if unread.Notice != nil && err == nil {
+		p.cmd.PrintErrf("WARNING: %s.\n", cli.Printable(unread.Notice.Error()))
 	}
 	mayBeWrong := err != nil && (code == cli.Failed || code == cli.Conflict)
 	switch {

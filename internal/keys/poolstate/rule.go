@@ -37,6 +37,9 @@ type RuleInForce struct {
 	Mandate manifest.Digest    `codec:"2,mandate_digest"` // that has signed it
 	Leaver  cluster.OperatorID `codec:"3,leaver"`         // the latest, or zero
 	BegunAt mandate.Moment     `codec:"4,begun_at"`       // the block time of that leaver's first replacement
+
+	Dropped []cluster.OperatorID `codec:"100,dropped"` // the spares that were leavers. No rule of the fold reads it
+	Unknown codec.Unknown
 }
 
 // ReadyFor returns the time from which the rule allows a replacement for a leaver.
@@ -195,6 +198,9 @@ func (s *State) mend(replacement *Replacement) error {
 		rule := *s.Rule
 		rule.Leaver = replacement.Leaver
 		rule.BegunAt = s.Time
+		if slices.Contains(rule.Spares, replacement.Leaver) {
+			rule.Dropped = append(slices.Clip(rule.Dropped), replacement.Leaver)
+		}
 		rule.Spares = without(rule.Spares, replacement.Leaver)
 		s.Rule = &rule
 	}

@@ -83,6 +83,9 @@ func checkStoredLane(t *testing.T, name string, fresh *testpool.Pool) {
 		outcomes = fmt.Appendf(outcomes, "%d counts: %t\n", state.Records, outcome.Void == nil)
 	}
 	samples.Same(t, name+".outcomes", outcomes)
+	if state.Rule != nil {
+		state.Rule.Dropped = nil // a note for accusers, which the samples' release did not take, and by which no record is judged
+	}
 	if want := testpool.Must(Restore(*state.Definition, 0, samples.Stored(t, name+".state", state.Snapshot()))); !bytes.Equal(want.Snapshot(), state.Snapshot()) {
 		t.Error("it folds to another state")
 	}

@@ -41,6 +41,9 @@ func (pc *poolConnection) accuse(accusations []poolstate.Accusation) ([]manifest
 		if err := cmp.Or(stalled, a.CheckPresent(now), pc.log.Head.CheckAccusation(a, now)); err != nil {
 			return none, err
 		}
+		if err := pc.log.Head.CheckFillable(pc.log.Head.Validator(a.Move.ValidatorID), a.Leaver); err != nil {
+			return none, err
+		}
 		validator, _ := c.Of(pc.pool, a.Move.Key.BLS)
 		held := validator.Latest(a.Move.Generation - 1)
 		if held == nil || held.Share == nil || !held.Doppelganger.Passed() || held.ValidatorID != a.Move.ValidatorID {

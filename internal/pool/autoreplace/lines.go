@@ -46,7 +46,8 @@ func (s Suspect) lines() (lines []string) {
 	add(s.Waiting, fmt.Sprintf("its replacement is due in %v", roundUp(s.DueIn)))
 	add(s.Unaccused, "too few members say so to replace it")
 	add(s.Mandated, "a mandate is open, which comes first: run `splitkey pool resume`")
-	add(s.MendedOften, "the rule has filled as many seats as it may: run `splitkey pool replace "+s.Name+"`")
+	add(s.MendedOften, "the rule has filled as many seats as it may: run `splitkey pool replace "+s.Name+"`. "+
+		"To let it fill another, refresh, and sign the policy without a spare that you accept for good")
 	return lines
 }
 

@@ -75,7 +75,7 @@ func assess(state *poolstate.State, said map[cluster.OperatorID]keyapi.Suspects,
 		leavers[v.Newest().Leaver] = true
 		for _, id := range v.Newest().Members {
 			counted[id] = true
-			t.addSeat(v, id)
+			t.addSeat(state, v, id)
 		}
 	}
 
@@ -141,7 +141,7 @@ func newTally(rule *poolstate.RuleInForce, said map[cluster.OperatorID]keyapi.Su
 	return t
 }
 
-func (t *tally) addSeat(v *poolstate.Validator, id cluster.OperatorID) {
+func (t *tally) addSeat(state *poolstate.State, v *poolstate.Validator, id cluster.OperatorID) {
 	seats := t.seats[id]
 	if seats == nil {
 		return
@@ -170,11 +170,11 @@ func (t *tally) addSeat(v *poolstate.Validator, id cluster.OperatorID) {
 
 	slices.Sort(lasted)
 	slices.Reverse(lasted)
-	refusal := v.CheckReplaceable(id)
+	refusal := state.CheckFillable(v, id)
 	switch {
 	case errors.Is(refusal, poolstate.ErrMandateOpen):
 		seats.Mandated++
-	case errors.Is(refusal, poolstate.ErrReplacedOften):
+	case errors.Is(refusal, poolstate.ErrReplacedOften), errors.Is(refusal, poolstate.ErrSparesUnaccepted):
 		seats.MendedOften++
 	case refusal != nil:
 	case len(lasted) <= 2*f:

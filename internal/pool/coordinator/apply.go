@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
@@ -38,7 +39,34 @@ func (p *Pool) Apply(ctx context.Context, signed *mandatefile.File) error {
 	if signed.RevokesAll {
 		return p.checkAllRevoked()
 	}
+	if len(signed.Mandates) > 0 && len(signed.Mandates[0].Revoke) > 0 && !signed.RevokesSome {
+		return p.checkOldRevocation(signed.Mandates[0].Revoke)
+	}
 	return nil
+}
+
+// checkOldRevocation follows an earlier release's draft, which does not say whether it was to revoke all keys. It was not,
+// if it spares a key that is older than one which it names. Otherwise a key that is left may be a thief's.
+func (p *Pool) checkOldRevocation(named []mandate.SigningKey) error {
+	left := p.KeysStillDelegated()
+	if len(left) == 0 {
+		return nil
+	}
+	chain, err := p.log.Mandates()
+	ends, sparesOne := map[manifest.Key]mandate.Moment{}, false
+	for _, m := range filter(chain, func(m *mandate.Mandate) bool { return m.Delegate != nil }) {
+		key := m.Delegate.Key
+		if _, isRenewal := ends[key.Ed25519]; !isRenewal && slices.Contains(named, key) {
+			// A delegation that is in force to this day was so at the draft's time too.
+			sparesOne = sparesOne || slices.ContainsFunc(left, func(older manifest.Key) bool { return ends[older].Time().After(time.Now()) })
+		}
+		ends[key.Ed25519] = m.Delegate.Until
+	}
+	if err != nil || sparesOne {
+		return err
+	}
+	return fmt.Errorf("the revocation is in force, but THE KEY %v STILL HAS ITS DELEGATION, and an earlier release's draft "+
+		"does not say whether that is meant. If it was to end all delegations, run `splitkey pool revoke --all`", left[0])
 }
 
 // enactRest is enact for those of a file's mandates that the log lacks.

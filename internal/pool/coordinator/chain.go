@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -149,7 +150,13 @@ func (p *Pool) EmptyPayer(ctx context.Context, to duty.Address, confirm func(bal
 	if err := p.findNode(ctx); err != nil {
 		return new(big.Int), err
 	}
-	return p.newCommand(ctx).sender.Sweep(ctx, to, confirm)
+	c := p.newCommand(ctx)
+	if noted, err := p.folder.Notices(); err != nil || len(noted) > 0 { // the sweep would take a notice's place, and its gas
+		if err := cmp.Or(c.read(), c.sender.CheckNotices()); err != nil {
+			return new(big.Int), err
+		}
+	}
+	return c.sender.Sweep(ctx, to, confirm)
 }
 
 // Deploy puts the contracts at their fixed addresses, and waits until that is final, since operators read a contract

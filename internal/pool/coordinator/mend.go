@@ -95,7 +95,7 @@ func (p *Pool) Mend(ctx context.Context, leaver cluster.OperatorID, suspects ...
 	if p.State().Rule == nil {
 		return nil, poolstate.ErrNoRule
 	}
-	seats := filter(c.planner().Validators(), func(v *validator) bool { return v.CheckReplaceable(leaver) == nil })
+	seats := filter(c.planner().Validators(), func(v *validator) bool { return p.State().CheckFillable(v, leaver) == nil })
 	c.callMembers([][]cluster.OperatorID{p.State().Rule.Spares}) // an open move may have a silent one
 	if err := c.survey(seats); err != nil {
 		return nil, err

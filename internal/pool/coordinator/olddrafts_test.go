@@ -11,14 +11,14 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
-func TestAnEarlierReleasesRevocationMaySpareALaterKey(t *testing.T) {
+func TestAnEarlierReleasesRevocationFailsIfALaterKeyIsLeft(t *testing.T) {
 	inWorld(t, 4, func(w *world) {
 		first := must(w.open(w.copyFolder("other", folder.KeyFile)).Delegate(w.Context(), delegation(9, 0)))
 		later := w.delegate(delegation(9, 0))
 		w.sendGuardianAway()
 		file := w.signOffline(errorOf(w.pool.Revoke(w.Context(), []manifest.Key{first})))
 		file.RevokesSome = false
-		w.ok(w.pool.Apply(w.Context(), file))
+		w.refused("STILL HAS ITS DELEGATION", w.pool.Apply(w.Context(), file))
 		w.equal("delegations", len(w.pool.Delegations()), 1)
 		w.equal("keys that are left", w.pool.KeysStillDelegated(), []manifest.Key{later})
 	})

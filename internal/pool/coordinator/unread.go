@@ -14,6 +14,8 @@ type Unread struct {
 	Store error
 	// Unconfirmed says why a command has gone on without a mandate that it should have confirmed first.
 	Unconfirmed error
+	// Notice says that the log lacks a new hot key, a revocation or a cancellation that this folder has sent.
+	Notice error
 	// Operators did not answer the last command.
 	Operators []cluster.OperatorID
 }
@@ -23,6 +25,9 @@ func (p *Pool) Unread() Unread {
 	unread := Unread{Store: p.folder.Store.Unread(), Unconfirmed: p.unconfirmed}
 	if err := p.CheckCurrent(); !errors.Is(err, logcopy.ErrNotAsked) {
 		unread.Log = err
+		if p.last != nil {
+			unread.Notice = p.last.sender.CheckNotices()
+		}
 	}
 	if p.last != nil {
 		unread.Operators = slices.Clone(p.last.unreached)

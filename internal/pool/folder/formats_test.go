@@ -14,6 +14,7 @@ func TestSamplesAreReadAndTheirSignaturesHold(t *testing.T) {
 	samples.CheckText(t, dealtImportsFormat, samples.Fill[dealtImports]())
 	samples.CheckText(t, orderedFormat, samples.Fill[orderedHere]())
 	samples.CheckText(t, receiptsFormat, samples.Fill[keptReceipts]())
+	samples.CheckText(t, noticesFormat, samples.Fill[sentNotices]())
 	samples.CheckFilled(t, sealFormat)
 	samples.CheckFilled(t, ordersFormat)
 	samples.CheckFilled(t, customersFormat)

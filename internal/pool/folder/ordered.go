@@ -14,8 +14,8 @@ const orderedFile = "ordered-here.json"
 
 var orderedFormat = codec.Define[orderedHere]("keys ordered here", 1) // `ordered-here.json`
 
-// orderedHere is the folder's own copy of what its delegated keys have ordered. The store's copy, which other folders
-// share, is lost with the store or with the hot key that has sealed it.
+// orderedHere is what the folder's delegated keys have ordered. A shared store has no say in that: a thief of the folder
+// can write to it, under the same hot key.
 type orderedHere struct {
 	Orders  []manifest.Digest `codec:"1,orders"` // for each validator, its id, and a digest of its terms and members
 	Unknown codec.Unknown
@@ -41,8 +41,8 @@ func (n *Notes) AddOrders(digests []manifest.Digest) error {
 	return cmp.Or(disk.Save(n.folder.Path(orderedFile), orderedFormat.EncodeText(&file)), n.save())
 }
 
-// KeepOrders copies the store's orders into the folder, if that lacks the order of one of some validators.
-// v0.3.0 and other folders note theirs only in the store.
+// KeepOrders copies the orders of the folder's own store into the file, if that lacks the order of one of some validators.
+// v0.3.0 has noted them only there.
 func (n *Notes) KeepOrders(validatorIDs []manifest.Digest) error {
 	if !slices.ContainsFunc(validatorIDs, func(id manifest.Digest) bool { return n.Ordered(id) && !n.ordered[id] }) {
 		return nil
@@ -50,10 +50,10 @@ func (n *Notes) KeepOrders(validatorIDs []manifest.Digest) error {
 	return n.AddOrders(slices.Collect(maps.Keys(n.plans)))
 }
 
-// Ordered reports whether AddOrders has noted a digest.
+// Ordered reports whether AddOrders has noted a digest in this folder.
 func (n *Notes) Ordered(digest manifest.Digest) bool {
 	if n.ordered == nil {
 		n.ordered = n.folder.orderedHere()
 	}
-	return n.plans[digest] || n.ordered[digest]
+	return n.ordered[digest] || n.folder.access.StoreURL == "" && n.plans[digest]
 }

@@ -31,7 +31,7 @@ func (p Pool) HasGoodReplacement(v *validator, leaver cluster.OperatorID) bool {
 func (p Pool) Replacements(leaver cluster.OperatorID, seats []*validator) (moves []mandate.Move, refusals []Refusal) {
 	candidates := p.Candidates()
 	for _, v := range seats {
-		if v.CheckReplaceable(leaver) != nil || p.HasGoodReplacement(v, leaver) {
+		if p.Log.CheckFillable(v, leaver) != nil || p.HasGoodReplacement(v, leaver) {
 			continue
 		}
 		refusal := p.Admit(v)

@@ -16,6 +16,9 @@ func (s *Sender) Foresee(calls ...anchor.Call) { s.foreseen = calls }
 // It also returns, with calls unsent, if another transaction of the account comes first. That may have done their work.
 // It quotes them first, unless a quote has covered so many that were foreseen.
 func (s *Sender) Transact(ctx context.Context, what string, calls ...anchor.Call) error {
+	if err := s.afterNotices(ctx); err != nil {
+		return err
+	}
 	isCovered := len(calls) <= s.covered
 	s.foreseen, s.covered = nil, 0
 	if !isCovered {

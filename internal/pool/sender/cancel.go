@@ -23,6 +23,9 @@ func SayCancelled(count int) string {
 // CancelPassedOver sees to it that no transaction of an earlier command lands after this one has planned without it.
 // It returns how many it has cancelled.
 func (s *Sender) CancelPassedOver(ctx context.Context) (cancelled int, _ error) {
+	if _, err := s.LandNotices(ctx); err != nil {
+		return 0, err
+	}
 	payer, err := s.Wallet()
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrNoPayer, err)
@@ -46,9 +49,9 @@ func (s *Sender) CancelPassedOver(ctx context.Context) (cancelled int, _ error) 
 }
 
 // cancelBeforeExport keeps both wallets from paying for one order. Its failure must stop no export, which is how a pool
-// does without its payer.
+// does without its payer. A notice that is exported keeps its first transaction too: to land twice does it no harm.
 func (s *Sender) cancelBeforeExport(ctx context.Context) (cancelled int, _ error) {
-	if s.wallet == nil || !s.wallet.HasCaughtUp() {
+	if s.wallet == nil || !s.wallet.HasCaughtUp() || !s.hasLandedNotices {
 		return 0, nil
 	}
 	ctx, stop := context.WithTimeout(ctx, slotsToCancel*s.slotLength())

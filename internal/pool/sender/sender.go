@@ -1,6 +1,6 @@
 // Package sender puts a command's entries on the chain, and sees them through to finality.
 //
-// It keeps nothing on disk. A command that is killed drafts again from the log, and sends what that lacks. Package wallet
+// It keeps only notices on disk. A command that is killed drafts again from the log, and sends what that lacks. Package wallet
 // sees to it that a block takes only one of the two runs' transactions.
 package sender
 
@@ -20,7 +20,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
-	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 )
@@ -62,7 +61,8 @@ type Sender struct {
 	// Sync brings Log up to date.
 	Sync func(context.Context) error
 	// Payer returns the secret of the account that pays. It is called only if there is something to pay for.
-	Payer func() ([]byte, error)
+	Payer    func() ([]byte, error)
+	Notebook Notebook
 	// Unattended has a wait fail with ErrNoFinality as soon as the chain does not finalise, so that a service frees the folder.
 	Unattended bool
 	Progress   func(step string, done, total int)
@@ -75,6 +75,8 @@ type Sender struct {
 	quoted   int           // how many switches a quote has covered, and are yet to be sent
 	foreseen []anchor.Call // what the next quote must cover too
 	covered  int           // how many of those a quote has covered
+
+	hasLandedNotices bool
 }
 
 // Record is an entry on its way to finality.
@@ -152,6 +154,13 @@ func (s *Sender) SendSealed(ctx context.Context, sealed ...anchor.Append) ([]*Re
 	if len(sealed) == 0 {
 		return nil, nil
 	}
+	if err := s.afterNotices(ctx); err != nil {
+		return nil, err
+	}
+	return s.sendSealed(ctx, sealed...)
+}
+
+func (s *Sender) sendSealed(ctx context.Context, sealed ...anchor.Append) ([]*Record, error) {
 	if s.ExportTo == "" && (s.wallet == nil || !s.wallet.HasCaughtUp()) {
 		if err := s.readAndCatchUp(ctx); err != nil {
 			return nil, err
@@ -170,6 +179,9 @@ func (s *Sender) SendSealed(ctx context.Context, sealed ...anchor.Append) ([]*Re
 			calls = append(calls, r.call)
 		}
 		return nil, s.Export(ctx, records[0].entry.Expiry, calls...)
+	}
+	if err := s.note(sealed, records); err != nil {
+		return nil, err
 	}
 	s.open()
 	first := len(s.records)
@@ -306,10 +318,8 @@ func (s *Sender) isCarriedOut(m *mandate.Mandate, void error) bool {
 	switch head := s.Log.Head(); {
 	case m.HotKey != nil:
 		return head.HotKey.Key == m.HotKey.Key.Ed25519
-	case len(m.Revoke) > 0:
-		return !slices.ContainsFunc(m.Revoke, func(key mandate.SigningKey) bool { return !head.Revoked(key.Ed25519) })
-	case len(m.Cancel) > 0:
-		return !slices.ContainsFunc(m.Cancel, func(digest manifest.Digest) bool { return !head.Cancelled(digest) })
+	case len(m.Revoke)+len(m.Cancel) > 0:
+		return hasTakenEffect(head, m)
 	case void == nil:
 		return false
 	}
