@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,9 @@ func (p openPool) decrypt(
 	keystores, err := migrate.FindKeystores(paths, passwordPaths)
 	if err != nil {
 		return nil, nil, err
+	}
+	if at := slices.IndexFunc(keystores, func(k migrate.Keystore) bool { return k.BesideLean != "" }); at >= 0 {
+		p.cmd.PrintErrf("NOTE: %s.\n", cli.Printable(migrate.AboutLeanKeystores(keystores[at].BesideLean)))
 	}
 	secrets, err := p.unlock(ctx, keystores)
 	if err != nil {

@@ -34,18 +34,21 @@ func outsideFlags(cmd *cobra.Command) *outsideLists {
 	cmd.Flags().StringArrayVar(&o.paths, "outside", nil, "a `FILE` or folder that lists validators of another program as sources; repeat it for several")
 	cmd.Flags().StringVar(&o.customer, "outside-customer", "", "the `NAME` of their customer, unless a list has the column customer (default: none)")
 	cli.Check(cmd, "outside-customer", func() error { return customers.CheckName(customers.Canonical(o.customer)) })
-	cmd.PreRunE = func(*cobra.Command, []string) error { return o.read() } // before anybody types a password
+	cmd.PreRunE = func(*cobra.Command, []string) error { return o.read(cmd) } // before anybody types a password
 	return o
 }
 
-func (o *outsideLists) read() error {
+func (o *outsideLists) read(cmd *cobra.Command) error {
 	if len(o.paths) == 0 && o.customer != "" {
 		return cli.Usage.Errorf("--outside-customer needs --outside")
 	}
 	for _, path := range o.paths {
-		listed, err := input.ReadValidators(path)
+		listed, passedOver, err := input.ReadLists(path)
 		if err != nil {
 			return fmt.Errorf("--outside: %w", err)
+		}
+		for _, note := range passedOver {
+			cmd.PrintErrf("NOTE: %s.\n", cli.Printable(note))
 		}
 		for _, l := range listed {
 			l.Customer = cmp.Or(l.Customer, customers.Canonical(o.customer))

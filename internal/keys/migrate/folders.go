@@ -1,8 +1,10 @@
 package migrate
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -23,6 +25,7 @@ type Keystore struct {
 	Contents     []byte
 	PasswordFile string
 	Password     *vault.Password // if Lighthouse's list of validators holds it
+	BesideLean   string          // the folder that was named, if that has leanXMSS keystores too
 
 	publicKey string // in hex with no 0x, if the file says
 }
@@ -75,6 +78,9 @@ func readKeystore(path string) (Keystore, error) {
 		return Keystore{}, err
 	}
 	f, err := parseKeystore(contents)
+	if err != nil && IsLeanKeystore(contents) {
+		err = ErrLeanKeystore
+	}
 	if err != nil {
 		return Keystore{Contents: contents}, fmt.Errorf("%s: %w", path, err)
 	}
@@ -91,6 +97,7 @@ func keystoresAt(path string, listed map[string]definition) (keystores []Keystor
 	if err != nil {
 		return nil, err
 	}
+	var besideLean string
 	for _, file := range files {
 		switch name := strings.ToLower(filepath.Base(file)); {
 		case name == definitionsFile:
@@ -99,6 +106,8 @@ func keystoresAt(path string, listed map[string]definition) (keystores []Keystor
 			var keystore Keystore
 			if keystore, err = readKeystore(file); err == nil {
 				keystores = append(keystores, keystore)
+			} else if IsLeanKeystore(keystore.Contents) {
+				besideLean, err = path, nil
 			} else if isOtherJSON(keystore.Contents) {
 				err = nil
 			}
@@ -107,10 +116,31 @@ func keystoresAt(path string, listed map[string]definition) (keystores []Keystor
 			return nil, err
 		}
 	}
+	for i := range keystores {
+		keystores[i].BesideLean = besideLean
+	}
+	if len(keystores) == 0 && besideLean != "" {
+		return nil, fmt.Errorf("%s holds only leanXMSS keystores, and no BLS keystore of a validator", path)
+	}
 	if len(keystores) == 0 {
 		return nil, fmt.Errorf("%s holds no EIP-2335 keystore", path)
 	}
 	return keystores, nil
+}
+
+// ErrLeanKeystore refuses what newer deposit tools write beside each BLS keystore.
+var ErrLeanKeystore = errors.New("it is a leanXMSS keystore: name the validator's BLS keystore")
+
+// IsLeanKeystore reports whether a file is such a keystore.
+func IsLeanKeystore(contents []byte) bool {
+	var f struct{ Scheme string }
+	return bytes.Contains(contents, []byte(`"scheme"`)) && json.Unmarshal(contents, &f) == nil && strings.EqualFold(f.Scheme, "leanxmss")
+}
+
+// AboutLeanKeystores says that a folder's are passed over.
+func AboutLeanKeystores(folder string) string {
+	return "The leanXMSS keystores in " + folder + " are passed over, with their companions: a pool makes its own keys for Izar. " +
+		"If one of them is registered on the chain, whoever holds it signs for that validator from Izar on"
 }
 
 // isOtherJSON reports whether a file is sound and no keystore, as deposit data is. A broken file may have been one.

@@ -112,6 +112,7 @@ func TestKeystoresInClientsFolders(t *testing.T) {
 			"v/deposit_data.json": "[{}]", "v/slashing_protection.sqlite": "x"}, "v", "s", ""},
 		"by file name":    {files{"k/1/x.json": a, "k/2/x.json": b, "p/1/x.txt": "pa", "p/2/x.txt": "pb"}, "k", "p", ""},
 		"in one folder":   {files{"k/a.json": a, "k/b.json": b, "k/a.txt": "pa", "k/b.txt": "pb", "k/a.json.lock": ""}, "k", "k", ""},
+		"beside leanXMSS": {files{"k/a.json": a, "k/b.json": b, "k/c.json": `{"crypto": {}, "scheme": "leanxmss"}`, "k/a.txt": "pa", "k/b.txt": "pb"}, "k", "k", ""},
 		"in order":        {files{"a.json": a, "b.json": b, "x": "pa", "y": "pb"}, "b.json a.json", "y x", ""},
 		"listed":          {files{"v/a.json": a, "v/b.json": b, "s": "pb", "v/" + definitionsFile: list}, "v", "", ""},
 		"one named apart": {files{"v/a.json": a, "b.json": b, "s": "pb", "v/" + definitionsFile: list}, "v b.json", "", ""},

@@ -19,11 +19,12 @@ var (
 var lists = map[string]string{
 	"0xKA\n0xKB\n": "A B",
 	"\ufeff# from the old setup\r\nKA\r\n\r\n0XKB  # the last\r\n": "A B",
-	"0xKA, 0xKB":                        "A B",
-	"Our validators 2027\n\n17\n18\n":   "17 18",
-	"17,18 19":                          "17 18 19",
-	"- \"0xKA\"\n- 17\n":                "A 17",
-	"17,0xKA,32,active\n18,0xKB,32,x\n": "A B",
+	"0xKA, 0xKB":                                        "A B",
+	"Our validators\n\n17\n18\n":                        "17 18",
+	"Our validators 2027\n\n17\n18\n":                   "line 1 is no row",
+	"17,18 19":                                          "17 18 19",
+	"- \"0xKA\"\n- 17\n":                                "A 17",
+	"17,0xKA,32,active\n18,0xKB,32,x\n":                 "A B",
 	"0xKA 0x1111111111111111111111111111111111111111\n": "A",
 
 	"Export\nIndex;Public Key;Customer\n0;0xKA;Acme  Ltd\n;;\n1;0xKB;\n": "A=Acme Ltd B",
@@ -94,7 +95,8 @@ func TestAFolderOfListsIsReadWhole(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if got := describe(ReadValidators(dir)); got != "A 17" {
+	all, _, err := ReadLists(dir)
+	if got := describe(all, err); got != "A 17" {
 		t.Error(got)
 	}
 }

@@ -98,7 +98,10 @@ type comparison struct {
 }
 
 func (c *comparison) findHeader(text []byte) error {
-	table := input.FindTable(text, func(names []string) bool { return len(names) > 1 && slices.ContainsFunc(names, isKeyColumn) })
+	table, err := input.FindTable(text, func(names []string) bool { return len(names) > 1 && slices.ContainsFunc(names, isKeyColumn) })
+	if err != nil {
+		return err
+	}
 	if table == nil {
 		return fmt.Errorf("it has no header with the column %s and any of %v: save it as CSV, "+
 			"with commas, semicolons or tabs, as `splitkey pool settings list` prints it", keyColumn, columns)
@@ -154,7 +157,10 @@ func (c *comparison) readRows() {
 		} else if err != nil {
 			return
 		}
-		if line, _ := c.reader.FieldPos(0); !c.isRemark(cells) {
+		line, _ := c.reader.FieldPos(0)
+		if err := input.CheckQuotes(cells); err != nil {
+			c.refuse(c.above+line, "", "%v", err)
+		} else if !c.isRemark(cells) {
 			c.compareRow(c.above+line, cells)
 		}
 	}
@@ -168,7 +174,7 @@ func (c *comparison) isRemark(cells []string) bool {
 		return isBlank(cells)
 	}
 	_, hasKey := c.keyOf(cells)
-	return !hasKey && (len(cells) != len(c.header) || c.header[0] == keyColumn || isBlank(cells[1:]))
+	return !hasKey && input.CheckPassedOver(cells) == nil && (len(cells) != len(c.header) || c.header[0] == keyColumn || isBlank(cells[1:]))
 }
 
 func (c *comparison) keyOf(cells []string) (_ tbls.PublicKey, found bool) {

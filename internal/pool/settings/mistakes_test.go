@@ -25,3 +25,15 @@ func TestASlipInAFileNeverMakesAnotherCustomer(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRowOfAFileIsPassedOverInSilence(t *testing.T) {
+	for file, want := range map[string]string{
+		"K2,Bell\npubkey,customer\nK1,Acme":                "error: line 1 is no row",
+		"pubkey,customer\nK1,Acme\n#N/A,Bell":              "line 3, pubkey: it is no validator's",
+		"pubkey,customer,note\nK1,Acme,\"a\nK2,Bell,b\"\n": "line 2: a cell in quotes",
+	} {
+		if got := compare(file); !strings.HasPrefix(got, want) {
+			t.Errorf("%q gave %s, want %s", file, got, want)
+		}
+	}
+}
