@@ -10,8 +10,10 @@
 package p2p
 
 import (
+	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/datagram"
@@ -107,6 +109,9 @@ type Links interface {
 	ReportsTwin() bool
 	// Need says that a peer's link is needed at a time. If it has none, it is dialled well before, and ahead of the others.
 	Need(peer ID, at time.Time)
+	// Tunnel opens a stream to the port of a peer that has a link, over the links of their fellows. It is for a short call
+	// where only the peer can dial. ctx bounds the opening only.
+	Tunnel(ctx context.Context, identity ed25519.PublicKey) (net.Conn, error)
 	Stats() Stats
 	Close() error
 }

@@ -1,8 +1,11 @@
 package p2p
 
 import (
+	"context"
+	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -98,8 +101,13 @@ func (p *peer) endSearch(l *link, now time.Time) {
 }
 
 func (p *peer) seekThrough(fellows []ID) {
+	for _, c := range p.chooseCarriers(fellows) {
+		c.carry(0, carriedFrame(tagPassOn, tunnel.Party{Key: p.key()}, []byte{kindSeek}))
+	}
+}
+
+func (p *peer) chooseCarriers(fellows []ID) (carriers []*peer) {
 	peers := p.network.peers()
-	var carriers []*peer
 	choose := func(c *peer) {
 		if c != nil && c != p && !slices.Contains(carriers, c) && c.canCarry() {
 			carriers = append(carriers, c)
@@ -117,9 +125,17 @@ func (p *peer) seekThrough(fellows []ID) {
 		choose(c)
 	}
 	p.detour.chosen.Store(&carriers)
-	for _, c := range carriers {
-		c.carry(0, carriedFrame(tagPassOn, tunnel.Party{Key: p.key()}, []byte{kindSeek}))
+	return carriers
+}
+
+var errNoTunnel = errors.New("we have no link to it, or no fellow to carry a call")
+
+func (n *network) Tunnel(ctx context.Context, identity ed25519.PublicKey) (net.Conn, error) {
+	p := n.list.Load().byKey[tunnel.Key(identity)]
+	if p == nil || n.detours == nil || !n.Knows(p.ID, tagPassedOn) || len(p.chooseCarriers(n.detours.fellows(p.ID, fellowsKept))) == 0 {
+		return nil, errNoTunnel
 	}
+	return p.open(ctx, throughFellows)
 }
 
 // onFound takes the peer's answer to a search. If the direct way still owes its own, that way is broken.

@@ -9,9 +9,10 @@
 //   - It has the switch final, and 2f other former members give the same final word just after that record. So no lying
 //     node can make it hand over for a switch that the chain never had.
 //   - Its own generation has begun, by that generation's certificate. Generation 0 begins in its first epoch.
-//   - 2f+1 successors have proved their shares in this epoch. If the next switch is final too, their shares may be lost,
-//     and any answer will do. A stop needs none.
-//   - The validator's leanXMSS key, if it has one, can follow: see package reseating.
+//   - 2f+1 successors have proved their shares in this epoch, to it or to f+1 members that have handed over. If the next
+//     switch is final too, their shares may be lost, and any answer will do. A stop needs none.
+//   - The validator's leanXMSS key, if it has one, can follow: see package reseating. That wait ends once the member
+//     cannot pass its start check, or over f others have handed over, have no link, or have failed the last attestation.
 //   - Its clock's epoch has begun by its beacon nodes' clocks too, and its node has justified the watermark's source. Package recovery allows the limit.
 //   - Before its first handover it stores its signing limit and its successor, for good. The limit never rises.
 //     It does not store one so late in an epoch that the other members could not follow it.
@@ -24,6 +25,7 @@
 //
 // Each party to a switch that lacks its certificate asks all the others, once in each tick, by the step ShowSwitch.
 // These are calls and not frames, since a former member has no link to a new one, and may have lost its vault.
+// A call to a peer that cannot be dialled goes over the links.
 // A member that has missed several generations asks their members in the same way.
 //
 // # Duties come first
@@ -43,6 +45,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -63,6 +66,10 @@ type Agent struct {
 	keyenv.Env
 	// CheckIzarKey returns why a leanXMSS key holds up the handover to a generation. It may be nil, and must not wait.
 	CheckIzarKey func(pool manifest.Digest, to keyapi.GenerationName) error
+	// Missed reports whether a peer has failed a validator's last attestation. It may be nil, and must not wait.
+	Missed func(peer cluster.OperatorID, validator duty.ValidatorIndex, present duty.Epoch) bool
+	// Uncleared returns the validators that are not past the start check. The same holds for it.
+	Uncleared func() []duty.ValidatorIndex
 
 	shares Shares
 	self   manifest.Member

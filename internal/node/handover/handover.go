@@ -82,7 +82,7 @@ func (a *Agent) checkParties(c *sharedb.Contents, s *openSwitch, now duty.Epoch)
 	if err := a.checkSuccessors(s); err != nil {
 		return err
 	}
-	if err := a.checkIzarKey(c, s); err != nil {
+	if err := a.checkIzarKey(c, s, now); err != nil {
 		return err
 	}
 	// This is no rule of safety. A limit that the others cannot follow in time would stop the validator for an epoch.
@@ -93,13 +93,43 @@ func (a *Agent) checkParties(c *sharedb.Contents, s *openSwitch, now duty.Epoch)
 	return nil
 }
 
-// checkIzarKey holds nothing up once we or f+1 others have handed over: the old committee is then short of members.
-func (a *Agent) checkIzarKey(c *sharedb.Contents, s *openSwitch) error {
+// checkIzarKey holds a handover up only while the former committee signs, and is the better one. model/waiting has the search.
+func (a *Agent) checkIzarKey(c *sharedb.Contents, s *openSwitch, now duty.Epoch) error {
 	_, stored := c.Limit(s.ending())
-	if a.CheckIzarKey == nil || c.IzarKey(s.key) == nil || s.followed || stored || len(s.round.handovers) > s.former.F() {
+	if a.CheckIzarKey == nil || c.IzarKey(s.key) == nil || s.followed || stored {
 		return nil
 	}
-	return a.CheckIzarKey(s.pool, s.GenerationName)
+	lack := a.CheckIzarKey(s.pool, s.GenerationName)
+	if lack == nil {
+		return nil
+	}
+	cannotSign, weCannot := a.stoppedMembers(c, s, now)
+	if cannotSign <= s.former.F() && !weCannot {
+		s.stalledAt = time.Time{}
+		return lack
+	}
+	if s.stalledAt.IsZero() {
+		s.stalledAt = time.Now()
+	}
+	// A member that has just started has no links yet, and has not passed its start check.
+	const slotsToSettle = 3
+	if cannotSign > s.former.F() && len(s.round.handovers) > 0 || time.Since(s.stalledAt) >= slotsToSettle*a.Host.Chain().SlotLength {
+		return nil
+	}
+	return lack
+}
+
+// stoppedMembers counts the other former members that do not sign in the generation which a switch ends, and reports
+// whether we are such a one. After a start with no proof, an overdue switch keeps us from the start check for good.
+func (a *Agent) stoppedMembers(c *sharedb.Contents, s *openSwitch, now duty.Epoch) (others int, self bool) {
+	local, unlinked, v := c.LocalIDs(), a.Host.Unlinked(), c.Validators.Get(s.key)
+	for _, member := range s.former {
+		peer := local[member.Identity]
+		if s.round.has(member.ID) || slices.Contains(unlinked, peer) || v.Indexed && a.Missed != nil && a.Missed(peer, v.Index, now) {
+			others++
+		}
+	}
+	return others, v.Indexed && a.Uncleared != nil && slices.Contains(a.Uncleared(), v.Index)
 }
 
 // hasBegun reports whether the generation that a switch ends has begun. Until then, the one before it may still sign.
@@ -123,7 +153,7 @@ func (a *Agent) checkSuccessors(s *openSwitch) error {
 			present++
 		}
 	}
-	if !s.isStop() && present < s.members.Threshold() {
+	if !s.isStop() && !s.isLed() && present < s.members.Threshold() {
 		return fmt.Errorf("only %d of its %d new members have proved their shares", present, len(s.members))
 	}
 	return nil

@@ -41,7 +41,7 @@ func (s *openSwitch) lackingProofs() int {
 // needsProofs reports whether our handover in a switch's round waits for proofs. The caller holds the lock.
 func (a *Agent) needsProofs(s *openSwitch) bool {
 	isOpen := s.handovers == nil && !s.round.has(a.self.ID)
-	return isOpen && slices.Contains(s.former, a.self) && !s.followed && s.lackingProofs() > 0
+	return isOpen && slices.Contains(s.former, a.self) && !s.followed && !s.isLed() && s.lackingProofs() > 0
 }
 
 // checkProofs checks the proofs that have come, one switch at a time. It leaves off for duties, and after a tick, so that

@@ -54,6 +54,8 @@ type openSwitch struct {
 	agreed   map[cluster.OperatorID]bool // the other former members that have given the switch's word
 	round    round
 
+	stalledAt time.Time // since when a wait for the leanXMSS key has been of no use, or zero
+
 	// from is the epoch in which the generation begins, once 2f+1 handovers or a certificate have shown that.
 	from      duty.Epoch
 	handovers []manifest.Handover   // those 2f+1
@@ -87,6 +89,9 @@ func (r *round) has(from cluster.OperatorID) bool {
 
 // isDue reports whether the next epoch's watermark may be signed, and we still lack something of the switch.
 func (s *openSwitch) isDue(now duty.Epoch) bool { return !s.settled && s.logged.FirstEpoch <= now+1 }
+
+// isLed reports whether f+1 members have handed over in this epoch. One of them is honest, and has checked the successors.
+func (s *openSwitch) isLed() bool { return len(s.round.handovers) > s.former.F() }
 
 // add takes verified handovers for the epoch after this one.
 func (s *openSwitch) add(now duty.Epoch, handovers ...manifest.Handover) {

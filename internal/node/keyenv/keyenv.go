@@ -191,7 +191,7 @@ func Ask[Q, A any](ctx context.Context, l *Line, step keyapi.Step[Q, A], questio
 	if l.conn == nil {
 		dialing, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if l.conn, err = l.Env.Logs.Call(dialing, l.Pool, l.To); err != nil {
+		if l.conn, err = l.Env.Logs.Consult(dialing, l.Pool, l.To); err != nil {
 			return nil, err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 )
 
-// Logs is the operator's copy of each pool's log. A *logkeeper.Keeper is one. Only Refresh and Call wait.
+// Logs is the operator's copy of each pool's log. A *logkeeper.Keeper is one. Only Refresh, Call and Consult wait.
 type Logs interface {
 	// Pools returns the ids of the pools that we serve.
 	Pools() []manifest.Digest
@@ -31,8 +31,10 @@ type Logs interface {
 	FinalWord(pool manifest.Digest, before duty.Epoch) (_ anchor.Word, known bool)
 	// Refresh reads the execution node now.
 	Refresh(ctx context.Context, pool manifest.Digest)
-	// Call connects to one of a pool's operators, and greets it. ctx bounds the connecting only.
+	// Call connects to one of a pool's operators under our identity, and greets it. ctx bounds the connecting only.
 	Call(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error)
+	// Consult is Call for short questions, which may go over the links.
+	Consult(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error)
 }
 
 // ErrNoLog says that we cannot read a pool's log, or do not serve that pool.

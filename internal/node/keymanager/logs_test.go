@@ -130,6 +130,10 @@ func (m *member) Call(_ context.Context, pool manifest.Digest, to manifest.Opera
 	return m.peer(to.Identity).answer(pool, m.record.Identity, func(conn net.Conn) net.Conn { return conn })
 }
 
+func (m *member) Consult(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error) {
+	return m.Call(ctx, pool, to)
+}
+
 // answer takes a call, and returns the caller's end after the greeting.
 func (m *member) answer(pool manifest.Digest, caller manifest.Key, wrap func(net.Conn) net.Conn) (*keyapi.Conn, error) {
 	var manager *keymanager.Manager

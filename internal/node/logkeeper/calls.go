@@ -21,26 +21,41 @@ const CallTime = 10 * time.Second
 // the call, or ctx ends. ctx bounds the connecting only.
 type Dial func(ctx context.Context, to manifest.OperatorRecord, key ed25519.PrivateKey) (net.Conn, error)
 
-// Call connects to one of a pool's operators, and greets it. We may then ask what a Reader may.
+// Call connects to one of a pool's operators under our identity, and greets it. We may then ask what a Reader may.
 // ctx bounds the connecting only, and the caller closes the connection.
-//
-// We call under our identity, which no stranger can crowd out. An operator refuses that if its log does not list us yet.
-// We then call with the reader key.
 func (k *Keeper) Call(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error) {
-	if k.Dial == nil {
+	return k.callWith(ctx, k.Dial, pool, to, k.Identity)
+}
+
+// Consult is Call for short questions. It also reaches a peer that we cannot dial, but that has a link to us.
+func (k *Keeper) Consult(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error) {
+	if k.DialAnyWay == nil {
+		return k.Call(ctx, pool, to)
+	}
+	return k.callWith(ctx, k.DialAnyWay, pool, to, k.Identity)
+}
+
+// callForLog is Call for what anybody may read. No stranger can crowd our identity out, but an operator refuses it if its
+// log does not list us yet. We then call with the reader key, which gets no proof, secret or table.
+func (k *Keeper) callForLog(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord) (*keyapi.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTime)
+	defer cancel()
+	conn, err := k.Call(ctx, pool, to)
+	if err == nil || ctx.Err() != nil {
+		return conn, err
+	}
+	return k.callWith(ctx, k.Dial, pool, to, manifest.ReaderKey(pool))
+}
+
+func (k *Keeper) callWith(
+	ctx context.Context, dial Dial, pool manifest.Digest, to manifest.OperatorRecord, key ed25519.PrivateKey,
+) (*keyapi.Conn, error) {
+	if dial == nil {
 		return nil, errors.New("we can call nobody")
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTime)
 	defer cancel()
-	conn, err := k.callWith(ctx, pool, to, k.Identity)
-	if err == nil || ctx.Err() != nil {
-		return conn, err
-	}
-	return k.callWith(ctx, pool, to, manifest.ReaderKey(pool))
-}
-
-func (k *Keeper) callWith(ctx context.Context, pool manifest.Digest, to manifest.OperatorRecord, key ed25519.PrivateKey) (*keyapi.Conn, error) {
-	raw, err := k.Dial(ctx, to, key)
+	raw, err := dial(ctx, to, key)
 	if err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func (p *pool) sources(r *readings, nodes ...*execution.Client) (sources []lane.
 			once.Do(func() {
 				ctx, cancel := context.WithTimeout(ctx, p.patience())
 				defer cancel()
-				if conn, err = p.keeper.Call(ctx, p.id, operator); err == nil {
+				if conn, err = p.keeper.callForLog(ctx, p.id, operator); err == nil {
 					open = append(open, conn)
 				}
 			})

@@ -107,6 +107,12 @@ func (o *operator) Unlinked() (peers []cluster.OperatorID) {
 	return peers
 }
 
+// missedBy is keymanager.Config.Missed.
+func (o *operator) missedBy(peer cluster.OperatorID, validator duty.ValidatorIndex, present duty.Epoch) bool {
+	seen, _ := o.driver.Outcomes().Sighting(validator, present)
+	return seen.Missed(peer)
+}
+
 // PeerStats implements keyenv.Host.
 func (o *operator) PeerStats(pool manifest.Digest) map[cluster.OperatorID]keyapi.PeerStats {
 	seen := map[cluster.OperatorID]keyapi.PeerStats{}

@@ -7,8 +7,9 @@
 //   - Each holder challenges the newest members until they have proved their parts, and again after each new link.
 //     That is how a newcomer, or a member with an old vault, learns that there is a key. It then asks for its secrets,
 //     and for the table.
-//   - While a leaver is there, nobody hands over before the newcomer has proved its part. A member that has lost its
-//     table waits only for the secrets.
+//   - While a leaver is there, nobody begins to hand over before the newcomer has proved its part, or is retired. A member
+//     that has lost its table waits only for the secrets. The leaver cannot check those, and only follows.
+//   - A newcomer does without the word of a member that the pool has retired.
 //   - A leaver erases its part once its BLS share is gone, and all four members have just proved theirs.
 package reseating
 

@@ -119,8 +119,8 @@ func (w *want) take(log *poolstate.State, v *poolstate.Validator, self manifest.
 			return nil, err
 		}
 	}
-	coins, coinsConfirmed, coinErr := w.agreed(lineup, seat, func(s *keyapi.SeatSecrets) txmss.Keys { return s.Coins })
-	veils, veilsConfirmed, veilErr := w.agreed(lineup, seat, func(s *keyapi.SeatSecrets) txmss.Keys { return s.Veils })
+	coins, coinsConfirmed, coinErr := w.agreed(log, lineup, seat, func(s *keyapi.SeatSecrets) txmss.Keys { return s.Coins })
+	veils, veilsConfirmed, veilErr := w.agreed(log, lineup, seat, func(s *keyapi.SeatSecrets) txmss.Keys { return s.Veils })
 	if err := cmp.Or(coinErr, veilErr); err != nil {
 		if h.Seating(w.generation) == nil {
 			h = h.With(lineup, nil, nil, false)
@@ -168,10 +168,10 @@ func (w *want) masks(lineup *izarkey.Lineup, h *izarkey.Holding) (txmss.Keys, er
 }
 
 // agreed picks our coin keys, or our veil keys. Nothing public names those, so both other holders of each must send the
-// same. One's word is taken only if the other has no such keys, or is silent while duties wait. A false key then costs
-// duties, and gives nothing away. Every later generation's key would follow from it, so it does not count as confirmed.
+// same. One's word is taken only if the other has no such keys, is retired, or is silent while duties wait. A false key then
+// costs duties, and gives nothing away. Every later generation's key would follow from it, so it does not count as confirmed.
 func (w *want) agreed(
-	lineup *izarkey.Lineup, seat txmss.Seat, of func(*keyapi.SeatSecrets) txmss.Keys,
+	log *poolstate.State, lineup *izarkey.Lineup, seat txmss.Seat, of func(*keyapi.SeatSecrets) txmss.Keys,
 ) (keys txmss.Keys, confirmed bool, _ error) {
 	keys, confirmed = txmss.Keys{}, true
 	for _, lacking := range txmss.SetsOf(1) {
@@ -179,7 +179,7 @@ func (w *want) agreed(
 			continue
 		}
 		var holders []cluster.OperatorID
-		var sent []txmss.Key
+		var sent, byRetired []txmss.Key
 		awaited := false
 		for _, g := range w.gifts {
 			if theirs, sits := lineup.SeatOf(g.to.Identity); !sits || lacking.Has(theirs) {
@@ -187,10 +187,15 @@ func (w *want) agreed(
 			}
 			holders = append(holders, g.to.ID)
 			if g.answer == nil {
-				awaited = awaited || g.refusal != errNoKey.Error() && !w.inForce
-			} else if key, has := of(g.answer)[lacking]; has {
+				awaited = awaited || g.refusal != errNoKey.Error() && !w.inForce && !log.Retired[g.to.ID]
+			} else if key, has := of(g.answer)[lacking]; has && log.Retired[g.to.ID] {
+				byRetired = append(byRetired, key)
+			} else if has {
 				sent = append(sent, key)
 			}
+		}
+		if len(sent) == 0 || slices.Equal(sent, byRetired) {
+			sent = append(sent, byRetired...)
 		}
 		switch {
 		case awaited || len(sent) == 0:

@@ -101,6 +101,22 @@ func TestANewcomerTakesNothingFalse(t *testing.T) {
 	}
 }
 
+func TestANewcomerDoesWithoutARetiredMember(t *testing.T) {
+	m := newMove()
+	honest := testpool.Must(m.take(false, func([]*gift) {}))
+	m.State.Retired = map[cluster.OperatorID]bool{2: true}
+	for name, change := range map[string]func([]*gift){
+		"is sound":  func([]*gift) {},
+		"is silent": func(g []*gift) { g[1].answer = nil },
+		"lies":      func(g []*gift) { spoil(g[1].answer.Coins) },
+	} {
+		h, err := m.take(false, change)
+		if err != nil || !reflect.DeepEqual(h.Secrets(1), honest.Secrets(1)) || h.IsConfirmed(1) != (name == "is sound") {
+			t.Errorf("beside a retired member that %s, the error is %v, or the secrets are wrong", name, err)
+		}
+	}
+}
+
 func TestSecretsGoOnlyToTheSeatThatTheLogNames(t *testing.T) {
 	m := newMove()
 	if _, err := m.agents[1].Give(m.State, identityOf(6), m.name); err == nil {

@@ -2,6 +2,7 @@ package reseating
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -111,12 +112,18 @@ func (a *Agent) CheckHandover(pool manifest.Digest, to keyapi.GenerationName) er
 	}
 	seat, changed := k.lineups[at].Changed(&k.lineups[at-1])
 	leaver, newcomer := k.lineups[at-1].Members[seat], k.lineups[at].Members[seat]
-	// A member with no table signs nothing under Izar as it is, and all may have lost theirs. The leaver keeps its own.
-	if !changed || newcomer.Identity == a.self || a.hasProved(k, newcomer, proof{to.Generation, !a.lacksTable(k.holding)}) {
+	switch {
+	case !changed, newcomer.Identity == a.self:
 		return nil
-	}
-	if slices.Contains(a.Host.Unlinked(), c.LocalIDs()[leaver.Identity]) {
+	case log.Retired[newcomer.ID]:
+		return nil // the pool has given up on it, and can deal the next move only after this one
+	case slices.Contains(a.Host.Unlinked(), c.LocalIDs()[leaver.Identity]):
 		return nil // the three that stay sign alone already
+	case leaver.Identity == a.self:
+		return errors.New("we leave, and so cannot check the newcomer's part of the leanXMSS key: the members that stay go first")
+	// A member with no table signs nothing under Izar as it is, and all may have lost theirs. The leaver keeps its own.
+	case a.hasProved(k, newcomer, proof{to.Generation, !a.lacksTable(k.holding)}):
+		return nil
 	}
 	return fmt.Errorf("operator %d has yet to prove that it has its part of the leanXMSS key, and the table", newcomer.ID)
 }

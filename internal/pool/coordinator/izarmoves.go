@@ -63,6 +63,7 @@ func (c *command) awaitIzarParts(r *keyjob.Runner) error {
 
 // izarNewcomers returns the new member of each finished move whose validator may have a leanXMSS key.
 // From Heze on, that is any validator, since another copy of the folder may have made its key.
+// One that is retired already waits for its own replacement, which it must not hold up.
 func (c *command) izarNewcomers(jobs []*keyjob.Job) map[*keyjob.Job]cluster.OperatorID {
 	newcomers := map[*keyjob.Job]cluster.OperatorID{}
 	keysCount := sync.OnceValue(c.izarKeysCount)
@@ -71,7 +72,7 @@ func (c *command) izarNewcomers(jobs []*keyjob.Job) map[*keyjob.Job]cluster.Oper
 		if j.Err != nil || j.Phase != keyjob.Done || j.Kind != poolstate.Reshare || v.NextGeneration() != j.Generation+1 {
 			continue
 		}
-		if id := newcomerOf(v); id != 0 && (c.izarCertificates[v.PublicKey] != nil || keysCount()) {
+		if id := newcomerOf(v); id != 0 && !c.State().Retired[id] && (c.izarCertificates[v.PublicKey] != nil || keysCount()) {
 			newcomers[j] = id
 		}
 	}

@@ -1,0 +1,5 @@
+package waiting
+
+import "github.com/splitkey/splitkey/internal/lab/tier"
+
+var _ = tier.Default(tier.Slow)
