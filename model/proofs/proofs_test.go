@@ -22,6 +22,9 @@ type rules struct {
 	takesOwnBid      bool // under Gloas, a bid's own hash counts as a payload of the chain
 	anyImported      bool // under Gloas, any block's own payload counts once it is validated, and not only the head's
 	ownPayloadFinal  bool // under Gloas, the finalised block's payload counts as final
+	envelopeBySlot   bool // under Gloas, the head's word on being optimistic stands for its payload's, as Lighthouse has it by slot
+	excusedBySlot    bool // under Gloas, an optimistic head counts, since another block of its slot may be verified
+	anyVerifiedChild bool // under Gloas, an optimistic head counts if its parent is verified, whichever payload it builds on
 	finalityOfOthers bool // finality and head may come from two beacon nodes
 }
 
@@ -43,6 +46,17 @@ type block struct {
 	builtOn  payload
 	own      payload
 	unproven bool // its payload has a made-up state, which only an optimistic node has not found out, or no node has seen
+	doubted  bool // under Gloas, it builds on such a payload, so that no node ever announces it as verified
+}
+
+// isExcused reports whether a block counts under Gloas, though the node calls it optimistic. Grandine says that of any head
+// while it executes the payload. The node has announced the parent, and then its payload, as far as those are valid.
+func (r rules) isExcused(b *block) bool {
+	if b.parent == nil || r.excusedBySlot {
+		return true
+	}
+	isExecuted := !b.parent.doubted && !b.parent.unproven
+	return isExecuted || !b.parent.doubted && (b.builtOn == b.parent.builtOn || r.anyVerifiedChild)
 }
 
 func (b *block) at(slot int) *block {
@@ -56,17 +70,18 @@ func (b *block) at(slot int) *block {
 func (b *block) children(gloas bool) iter.Seq[*block] {
 	return func(yield func(*block) bool) {
 		var bases []payload
-		if !b.unproven {
+		if gloas || !b.unproven {
 			bases = append(bases, b.own)
 		}
 		if gloas {
 			bases = append(bases, b.builtOn)
 		}
 		slot := b.slot + 1
-		for _, base := range bases {
+		for i, base := range bases {
+			doubted := b.doubted || b.unproven && i == 0
 			for state := range lane(1 << slot) {
 				own := payload{slot, state << 1}
-				if !yield(&block{slot, b, base, own, own.lane.through(slot-1) != base.lane}) {
+				if !yield(&block{slot, b, base, own, doubted || own.lane.through(slot-1) != base.lane, doubted}) {
 					return
 				}
 			}
@@ -85,7 +100,7 @@ func (b *block) descendants(gloas bool, visit func(*block)) {
 
 // read returns each final reading that a liar can bring about, given a beacon node's head and a finalised slot.
 func (r rules) read(gloas bool, head *block, finalSlot int, take func(payload)) {
-	if !gloas && head.unproven && !r.takesOptimistic {
+	if !gloas && head.unproven && !r.takesOptimistic || gloas && !r.isExcused(head) {
 		return
 	}
 	if gloas && finalSlot > 0 && !r.ownPayloadFinal {
@@ -97,7 +112,7 @@ func (r rules) read(gloas bool, head *block, finalSlot int, take func(payload)) 
 		if gloas {
 			candidates = append(candidates, b.builtOn)
 		}
-		if !gloas || r.takesOwnBid || !b.unproven && (b == head || r.anyImported) {
+		if !gloas || r.takesOwnBid || r.envelopeBySlot && b == head || !b.unproven && (b == head || r.anyImported) {
 			candidates = append(candidates, b.own)
 		}
 	}
@@ -124,13 +139,15 @@ func (r rules) read(gloas bool, head *block, finalSlot int, take func(payload)) 
 func (r rules) search(gloas bool) (wrong string, useful int) {
 	genesis := &block{}
 	genesis.descendants(gloas, func(finalised *block) {
-		if !gloas && finalised.unproven {
+		if !gloas && finalised.unproven || finalised.doubted {
 			return
 		}
 		// Whatever follows the finalised block may become the chain. The readings must be true of each such future.
 		var futures []lane
 		for child := range finalised.children(gloas) {
-			futures = append(futures, child.builtOn.lane)
+			if !child.doubted {
+				futures = append(futures, child.builtOn.lane)
+			}
 		}
 		check := func(got payload) {
 			useful += int(min(got.lane, 1))
@@ -172,6 +189,9 @@ func TestEachControlFails(t *testing.T) {
 		"finalityOfOthers": {rules: rules{finalityOfOthers: true}},
 		"takesOwnBid":      {rules{takesOwnBid: true}, true},
 		"anyImported":      {rules{anyImported: true}, true},
+		"envelopeBySlot":   {rules{envelopeBySlot: true}, true},
+		"excusedBySlot":    {rules{excusedBySlot: true}, true},
+		"anyVerifiedChild": {rules{anyVerifiedChild: true}, true},
 		"ownPayloadFinal":  {rules{ownPayloadFinal: true}, true},
 	} {
 		wrong, _ := control.search(control.gloas)

@@ -208,7 +208,7 @@ func stakedBuilders(ctx context.Context, n *node) (duty.StakedBuilders, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := parseData[[]struct {
+	entries, err := judged[[]struct {
 		Index   uint64 `json:"index,string"`
 		Status  string
 		Builder struct {
@@ -216,9 +216,9 @@ func stakedBuilders(ctx context.Context, n *node) (duty.StakedBuilders, error) {
 			Version uint8     `json:"version,string"`
 			Balance uint64    `json:"balance,string"`
 		}
-	}](body)
+	}](ctx, n, r, body)
 	if err != nil {
-		return nil, n.failed(r, err)
+		return nil, err
 	}
 	staked := duty.StakedBuilders{}
 	for _, entry := range entries {

@@ -48,6 +48,7 @@ type Client struct {
 	payloadDeadline atomic.Pointer[payloadDeadline] // of the last slot that was asked about
 
 	takesAnyFork bool // from TakeAnyNodesForks
+	isPatient    bool // from AwaitExecution
 	hasAwaited   atomic.Bool
 
 	chain      atomic.Pointer[duty.Chain]

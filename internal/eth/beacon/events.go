@@ -54,9 +54,6 @@ const envelopeTopic = "execution_payload_gossip"
 
 // stream keeps a node's event stream open, which is also its health check.
 func (f *follower) stream(ctx context.Context, n *node) {
-	n.update(func(h *health) {
-		h.isOnlyExecuting = func(ctx context.Context, head duty.Slot) bool { return f.isOnlyExecuting(ctx, n, head, duty.Root{}) }
-	})
 	var lastOpened time.Time
 	for {
 		pause := f.pause
@@ -188,7 +185,7 @@ func (f *follower) watchQuiet(ctx context.Context, n *node, heard <-chan duty.Sl
 
 // hear passes a head on, unless the node has not verified that block, is not in sync, or has lost our trust since the stream opened.
 func (f *follower) hear(ctx context.Context, n *node, h head) {
-	h = f.noteVerified(ctx, n, h)
+	h = n.noteHead(ctx, h)
 	bounded, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	err := f.client.admit(bounded, n)

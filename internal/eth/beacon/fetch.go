@@ -85,15 +85,32 @@ func (c *Client) fetch(ctx context.Context, q duty.Query) (duty.Value, error) {
 		if err != nil {
 			return nil, err
 		}
-		value, err := parse.run(queryAnswer{q, chain.ForkAt(epoch).Name, body, header, n.awaitingPayload().root})
-		if vote, onPayload := value.(duty.PayloadAttestation); onPayload && err == nil {
-			value, err = c.timePayload(n, vote)
-		}
+		value, err := parse.run(queryAnswer{q, chain.ForkAt(epoch).Name, body, header})
 		if err != nil {
 			return nil, n.failed(r, err)
 		}
-		return value, nil
+		return n.judgeValue(ctx, r, body, value)
 	})
+}
+
+// judgeValue holds a value to what else its node has said.
+func (n *node) judgeValue(ctx context.Context, r request, body []byte, value duty.Value) (_ duty.Value, err error) {
+	switch value := value.(type) {
+	case duty.PayloadAttestation:
+		timed, err := n.owner.timePayload(n, value)
+		if err != nil {
+			return nil, n.failed(r, err)
+		}
+		return timed, nil
+	case duty.Attestation:
+		err = n.checkVotedHead(ctx, value)
+	case duty.SyncMessage:
+		_, err = judged[rootAnswer](ctx, n, r, body)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return value, nil
 }
 
 // queryAnswer is a node's answer to a query.
@@ -102,8 +119,6 @@ type queryAnswer struct {
 	fork   string
 	body   []byte
 	header http.Header
-
-	verified duty.Root // a head that the node may call optimistic, or zero: see awaitingPayload
 }
 
 func (answer queryAnswer) checkBlocksFork() error {
@@ -180,11 +195,13 @@ func parseAttestation(answer queryAnswer) (duty.Value, error) {
 	return data, err
 }
 
+type rootAnswer struct{ Root duty.Root }
+
+func (a rootAnswer) block() duty.Root { return a.Root }
+
 func parseHead(answer queryAnswer) (duty.Value, error) {
-	block, isOptimistic, err := unwrap[struct{ Root duty.Root }](answer.body)
-	if isOptimistic && block.Root != answer.verified {
-		err = errOptimistic
-	} else if err == nil && block.Root == (duty.Root{}) {
+	block, _, err := unwrap[rootAnswer](answer.body) // see judgeValue
+	if err == nil && block.Root == (duty.Root{}) {
 		err = errNoData
 	}
 	return duty.SyncMessage{Slot: answer.Slot, Head: block.Root}, err

@@ -40,23 +40,32 @@ func (a headerAnswer) header() Header {
 	return Header{Slot: block.Slot, Root: a.Root, Parent: block.Parent, Proposer: block.Proposer}
 }
 
+func (a headerAnswer) block() duty.Root { return a.Root }
+
+// check fails unless the answer can be that to a request for a block.
+func (a headerAnswer) check(id string) error {
+	switch block := a.header(); {
+	case a.Root == duty.Root{}:
+		return errNoData
+	case block.Slot > maxSlot:
+		return errors.New("the slot is out of range")
+	case id != headID && id != finalizedID && id != a.Root.String() && id != fmt.Sprint(block.Slot):
+		return errors.New("the answer is the header of another block")
+	}
+	return nil
+}
+
 // readHeader returns the header of a block, which is named by headID, its slot or its root.
 func (n *node) readHeader(ctx context.Context, id string) (Header, error) {
 	r := request{path: headersPath + id}
-	answer, err := callForDataOf(ctx, n, r, func(a headerAnswer, block duty.Root) bool { return a.Root == block })
+	answer, err := callForData[headerAnswer](ctx, n, r)
 	if err != nil {
 		return Header{}, err
 	}
-	block := answer.header()
-	switch {
-	case answer.Root == duty.Root{}:
-		return Header{}, n.failed(r, errNoData)
-	case block.Slot > maxSlot:
-		return Header{}, n.failed(r, errors.New("the slot is out of range"))
-	case id != headID && id != finalizedID && id != answer.Root.String() && id != fmt.Sprint(block.Slot):
-		return Header{}, n.failed(r, errors.New("the answer is the header of another block"))
+	if err := answer.check(id); err != nil {
+		return Header{}, n.failed(r, err)
 	}
-	return block, nil
+	return answer.header(), nil
 }
 
 // longestHistory bounds a walk back from the head, in slots. A node may name a head as far ahead as it likes.

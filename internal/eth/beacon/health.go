@@ -62,12 +62,8 @@ type health struct {
 
 	noLiveness bool // its last clear answer to a liveness request was a refusal
 
-	verified        verifiedBlock // see awaitingPayload
-	executed        duty.Root     // the last head that it has verified with its payload
-	awaitedInVain   bool          // see isWorthAskingAgain
-	preferenceTries int           // see owePreferences
-
-	isOnlyExecuting func(context.Context, duty.Slot) bool // the follower's; nil unless the node is followed
+	awaitedInVain   bool // see isWorthAskingAgain
+	preferenceTries int  // see owePreferences
 
 	events Events
 	polled bool // its stream has missed a block, so we ask the node for its head until the stream is prompt again
@@ -127,12 +123,12 @@ func (n *node) checkSync(ctx context.Context) error {
 	}
 	reading := s.Reading(asked, answered)
 	slot := reading.Reached
-	switch isOnlyExecuting := n.snapshot().isOnlyExecuting; {
+	switch {
 	case s.Head > maxSlot || slot > maxSlot:
 		return n.failed(r, errors.New("the slot is out of range"))
 	case s.Syncing:
 		err = n.failed(r, fmt.Errorf("%w, at slot %d of %d", errSyncing, s.Head, slot))
-	case s.Optimistic && isOnlyExecuting != nil && isOnlyExecuting(ctx, s.Head):
+	case s.Optimistic && n.isOnlyExecuting(ctx, s.Head):
 		slot = s.Head // its word is good for no later slot
 	case s.Optimistic:
 		err = n.failed(r, errOptimistic)
@@ -140,7 +136,7 @@ func (n *node) checkSync(ctx context.Context) error {
 	n.update(func(h *health) {
 		if err == nil && (h.outOfSync || h.unprepared && h.repeats < mostRepeats) {
 			h.repeats++
-			wait.Signal(n.backInSync)
+			wait.Signal(n.owner.backInSync)
 		}
 		if err != nil {
 			h.preferenceTries = mostRepeats

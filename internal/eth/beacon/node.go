@@ -40,13 +40,12 @@ var (
 // node is one beacon node, and what we have seen of it.
 type node struct {
 	address
-	id         int // counts from 0 in the order in which the client got its nodes, and is never reused
-	http       *http.Client
-	monotonic  func() time.Duration
-	backInSync chan struct{} // its client's
-	arrivals   arrivals
-
-	patientClient *Client // its client, after AwaitExecution
+	id        int // counts from 0 in the order in which the client got its nodes, and is never reused
+	http      *http.Client
+	owner     *Client
+	monotonic func() time.Duration
+	arrivals  arrivals
+	verified  *verifiedBlocks
 
 	mu sync.Mutex
 	health
@@ -55,16 +54,16 @@ type node struct {
 	registrations map[duty.ValidatorIndex][]registration
 }
 
-func newNode(id int, at address, seams Seams, backInSync chan struct{}) *node {
+func newNode(id int, at address, c *Client) *node {
 	// Under HTTP/1, to give up a request closes its connection. Under HTTP/2, every retry would share a connection that has died.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	n := &node{address: at, id: id, monotonic: seams.Monotonic, backInSync: backInSync}
+	n := &node{address: at, id: id, owner: c, monotonic: c.seams.Monotonic, verified: new(verifiedBlocks)}
 	n.builderWords = map[string]builderWord{}
 	n.registrations = map[duty.ValidatorIndex][]registration{}
 	n.http = &http.Client{
 		Transport: &http.Transport{
-			DialContext:            checkWrites(n.watchDials(sockets.Transport(seams.Sockets).DialContext)),
+			DialContext:            checkWrites(n.watchDials(sockets.Transport(c.seams.Sockets).DialContext)),
 			Protocols:              &protocols,
 			MaxIdleConnsPerHost:    4,
 			IdleConnTimeout:        time.Minute,
@@ -204,12 +203,7 @@ func (n *node) post(ctx context.Context, r request) error {
 }
 
 // callForData sends a request and returns the data of its JSON answer.
-func callForData[T any](ctx context.Context, n *node, r request) (T, error) {
-	return callForDataOf(ctx, n, r, func(T, duty.Root) bool { return true })
-}
-
-// callForDataOf takes an optimistic answer only if it is about the block whose payload the node awaits.
-func callForDataOf[T any](ctx context.Context, n *node, r request, isAbout func(T, duty.Root) bool) (data T, err error) {
+func callForData[T any](ctx context.Context, n *node, r request) (data T, err error) {
 	body, _, err := n.call(ctx, r)
 	if err != nil {
 		return data, err
@@ -217,17 +211,10 @@ func callForDataOf[T any](ctx context.Context, n *node, r request, isAbout func(
 	if err := sparsejson.Check(body, sparsejson.Objects); err != nil {
 		return data, n.failed(r, err)
 	}
-	parsed, isOptimistic, err := unwrap[T](body)
-	if awaited := n.awaitingPayload(); isOptimistic && (awaited == verifiedBlock{} || !isAbout(parsed, awaited.root)) {
-		err = errOptimistic
-	}
-	if err != nil {
-		return data, n.failed(r, err)
-	}
-	return parsed, nil
+	return judged[T](ctx, n, r, body)
 }
 
-// parseData unwraps the API's usual envelope, and refuses what an optimistic node put in it.
+// parseData unwraps the API's usual envelope, for an answer that nothing excuses if it is optimistic. See judged for the others.
 func parseData[T any](body []byte) (none T, _ error) {
 	data, isOptimistic, err := unwrap[T](body)
 	if isOptimistic {

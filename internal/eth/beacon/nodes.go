@@ -47,7 +47,7 @@ func (c *Client) listNodes(addresses []string) error {
 			removed = slices.Delete(removed, i, i+1)
 			continue
 		}
-		listed = append(listed, newNode(c.nextNodeID, at, c.seams, c.backInSync))
+		listed = append(listed, newNode(c.nextNodeID, at, c))
 		c.nextNodeID++
 	}
 	c.nodeList.Store(&listed)

@@ -219,12 +219,12 @@ func (p Past) SyncCommittee(ctx context.Context, epoch duty.Epoch) ([]duty.Valid
 	if err != nil {
 		return nil, markNoHistory(err)
 	}
-	committee, err := parseData[struct{ Validators []listedIndex }](body)
+	committee, err := judged[struct{ Validators []listedIndex }](ctx, p.node, r, body)
 	if err == nil && len(committee.Validators) == 0 {
-		err = errNoData
+		err = p.node.failed(r, errNoData)
 	}
 	if err != nil {
-		return nil, p.node.failed(r, err)
+		return nil, err
 	}
 	var members []duty.ValidatorIndex
 	for _, member := range committee.Validators {

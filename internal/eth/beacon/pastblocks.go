@@ -86,35 +86,53 @@ type WinningBid struct {
 
 // Body reads a block. It asks for a form without the payload, which a node would have to fetch from its execution node.
 func (p Past) Body(ctx context.Context, block Header) (Body, error) {
-	_, body, err := p.readBody(ctx, block.Root.String(), p.Chain().RulesAt(block.Slot), block.Slot)
+	body, isOptimistic, err := p.node.rawBody(ctx, block)
+	if r := bodyRequest(block.Root, p.Chain().RulesAt(block.Slot)); err == nil && isOptimistic && !p.node.excuses(ctx, r, block.Root) {
+		return Body{}, p.node.failed(r, errOptimistic)
+	}
 	return body, err
 }
 
-// readBody reads a block of a fork, which must be of a slot unless that is AtHead.
-func (p Past) readBody(ctx context.Context, id string, rules *duty.Rules, wanted duty.Slot) (duty.Slot, Body, error) {
-	r, parse := request{path: "/eth/v2/beacon/blocks/" + id, limit: maxPastBlock}, parseBody
+func bodyRequest(block duty.Root, rules *duty.Rules) request {
+	r := request{path: "/eth/v2/beacon/blocks/" + block.String(), limit: maxPastBlock}
 	switch {
 	case rules.HashBased:
-		r.accept, parse = contentSSZ, parseIzarBody
+		r.accept = contentSSZ
 	case !rules.SeparatePayload:
-		r.path = "/eth/v1/beacon/blinded_blocks/" + id
+		r.path = "/eth/v1/beacon/blinded_blocks/" + block.String()
 	}
-	answer, _, err := p.node.call(ctx, r)
+	return r
+}
+
+// rawBody is Past.Body before its answer is judged. A block in SSZ does not say whether it is optimistic, but its header has.
+func (n *node) rawBody(ctx context.Context, block Header) (_ Body, isOptimistic bool, _ error) {
+	rules := n.owner.chain.Load().RulesAt(block.Slot)
+	r, parse := bodyRequest(block.Root, rules), parseBody
+	if rules.HashBased {
+		parse = parseIzarBody
+	}
+	answer, _, err := n.call(ctx, r)
 	if err != nil {
-		return 0, Body{}, markNoHistory(err)
+		return Body{}, false, markNoHistory(err)
 	}
-	slot, body, err := parse(answer)
-	if err == nil && (wanted != AtHead && slot != wanted || body.Payload == duty.Root{} || (body.Bid != nil) != rules.SeparatePayload) {
+	read, err := parse(answer)
+	if err == nil && (read.slot != block.Slot || read.Payload == duty.Root{} || (read.Bid != nil) != rules.SeparatePayload) {
 		err = errors.New("the answer is another block, or names no payload")
 	}
 	if err != nil {
-		return 0, Body{}, p.node.failed(r, err)
+		return Body{}, false, n.failed(r, err)
 	}
-	return slot, body, nil
+	return read.Body, read.isOptimistic, nil
 }
 
-func parseBody(answer []byte) (duty.Slot, Body, error) {
-	signed, err := parseData[struct {
+type bodyAnswer struct {
+	Body
+	slot         duty.Slot
+	isOptimistic bool
+}
+
+func parseBody(answer []byte) (bodyAnswer, error) {
+	signed, isOptimistic, err := unwrap[struct {
 		Message struct {
 			Slot duty.Slot `json:"slot,string"`
 			Body struct {
@@ -133,7 +151,7 @@ func parseBody(answer []byte) (duty.Slot, Body, error) {
 		}
 	}](answer)
 	if err != nil {
-		return 0, Body{}, err
+		return bodyAnswer{}, err
 	}
 	read := signed.Message.Body
 	bits, err := hex.DecodeString(strings.TrimPrefix(read.Sync.Bits, "0x"))
@@ -142,13 +160,13 @@ func parseBody(answer []byte) (duty.Slot, Body, error) {
 		body.Payload = body.Bid.Payload
 		body.Bid.IsSigned = strings.TrimRight(read.Bid.Signature, "0") != "0xc" // the point at infinity
 	}
-	return signed.Message.Slot, body, err
+	return bodyAnswer{body, signed.Message.Slot, isOptimistic}, err
 }
 
-func parseIzarBody(answer []byte) (duty.Slot, Body, error) {
+func parseIzarBody(answer []byte) (bodyAnswer, error) {
 	var signed izar.Signed[izar.BeaconBlock]
 	if err := heze.Wrap(&signed).UnmarshalSSZ(answer); err != nil {
-		return 0, Body{}, err
+		return bodyAnswer{}, err
 	}
 	block := signed.Message
 	read := block.Body.SignedExecutionPayloadBid.Message
@@ -157,5 +175,5 @@ func parseIzarBody(answer []byte) (duty.Slot, Body, error) {
 		Builder: uint64(read.BuilderIndex), Gwei: uint64(read.Value), PaymentGwei: uint64(read.ExecutionPayment),
 		IsSigned: block.Body.SignedExecutionPayloadBid.Signature != izar.Signature{},
 	}
-	return duty.Slot(block.Slot), Body{duty.Graffiti(block.Body.Graffiti), bid.Payload, bid, nil}, nil
+	return bodyAnswer{Body: Body{duty.Graffiti(block.Body.Graffiti), bid.Payload, bid, nil}, slot: duty.Slot(block.Slot)}, nil
 }

@@ -9,25 +9,21 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// A client that follows no events cannot tell what an optimistic node doubts: see executing.go. But a command has time.
+// A client that follows no events cannot tell what an optimistic node doubts: see verified.go. But a command has time.
 // So it waits until the node has executed the slot's payload, and asks again. It never takes an optimistic answer.
 
 // AwaitExecution is for a caller that signs no duty, and does not Follow. Call it before any request.
-func (c *Client) AwaitExecution() {
-	for _, n := range c.nodes() {
-		n.patientClient = c
-	}
-}
+func (c *Client) AwaitExecution() { c.isPatient = true }
 
 var saysOptimistic = regexp.MustCompile(`_optimistic"\s*:\s*true`)
 
 // isWorthAskingAgain reports whether an answer was optimistic only while the node executed the present slot's payload.
 // It leaves half of ctx's time to the caller. A node that has let it wait in vain gets no more time, until it is in sync.
 func (n *node) isWorthAskingAgain(ctx context.Context, answer []byte) bool {
-	if n.patientClient == nil || n.snapshot().awaitedInVain || !saysOptimistic.Match(answer) {
+	if !n.owner.isPatient || n.snapshot().awaitedInVain || !saysOptimistic.Match(answer) {
 		return false
 	}
-	chain := n.patientClient.chain.Load()
+	chain := n.owner.chain.Load()
 	if chain == nil {
 		return false
 	}

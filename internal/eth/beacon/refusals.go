@@ -60,8 +60,8 @@ func (c *Client) briefly(ctx context.Context) (_ context.Context, end func()) {
 func (c *Client) holdsBlock(ctx context.Context, n *node, root duty.Root) bool {
 	ctx, end := c.briefly(ctx)
 	defer end()
-	header, err := callForData[struct{ Root duty.Root }](ctx, n, request{path: fmt.Sprint("/eth/v1/beacon/headers/", root)})
-	return err == nil && header.Root == root
+	_, err := n.readHeader(ctx, root.String())
+	return err == nil
 }
 
 // takenInSpiteOf returns the places of a list's items that a node has, though it has refused the list.

@@ -330,7 +330,7 @@ func ProbeBuilder(ctx context.Context, seams Seams, url string) (name string, _ 
 	if err != nil {
 		return "", err
 	}
-	builder := newNode(0, at, seams, nil)
+	builder := newNode(0, at, &Client{seams: seams})
 	defer builder.http.CloseIdleConnections()
 	a, err := builder.open(ctx, request{path: "/eth/v1/builder/status"})
 	if err != nil {

@@ -10,12 +10,13 @@ import (
 
 // ValidPayload is an execution block that a node has validated, and that its chain has.
 type ValidPayload struct {
-	Slot duty.Slot // of the beacon block that shows this
-	Hash duty.Root
-	Bid  duty.Root // under Gloas, the payload that this beacon block has bid for. See HasValidated
+	Slot  duty.Slot // of the beacon block that shows this
+	Block duty.Root // likewise
+	Hash  duty.Root
+	Bid   duty.Root // under Gloas, the payload that this beacon block has bid for. See HasValidated
 }
 
-// ValidPayload returns the latest payload that the block of a slot, or of AtHead, vouches for. An optimistic node gives none.
+// ValidPayload returns the latest payload that the block of a slot, or of AtHead, vouches for. An unverified block gives none.
 //
 // Under Gloas that is the one on which the bid builds. The bid's own may never be revealed, and so nobody may have
 // checked it: a builder can bid with the hash of a header that has any state root.
@@ -25,28 +26,23 @@ func (p Past) ValidPayload(ctx context.Context, slot duty.Slot) (ValidPayload, e
 	if err := p.client.admit(ctx, p.node); err != nil {
 		return ValidPayload{}, err
 	}
-	present, _ := p.Chain().SlotAt((*p.client.wall.Load())())
-	id, rules := stateID(slot), p.Chain().RulesAt(min(slot, present))
-	// Only a header tells which form a head has in a fork's first epoch, and whether a block in SSZ is optimistic.
-	if rules.HashBased || rules != p.Chain().RulesIn(max(p.Chain().EpochOf(present), 1)-1) {
-		block, err := p.node.readHeader(ctx, id)
-		if err != nil {
-			return ValidPayload{}, err
-		}
-		id, rules, slot = block.Root.String(), p.Chain().RulesAt(block.Slot), block.Slot
+	block, err := p.node.readHeader(ctx, stateID(slot))
+	if err != nil {
+		return ValidPayload{}, markNoHistory(err)
 	}
-	slot, body, err := p.readBody(ctx, id, rules, slot)
+	body, err := p.Body(ctx, block)
 	if body.Bid != nil {
-		return ValidPayload{slot, body.Bid.Parent, body.Bid.Payload}, err
+		return ValidPayload{block.Slot, block.Root, body.Bid.Parent, body.Bid.Payload}, err
 	}
-	return ValidPayload{Slot: slot, Hash: body.Payload}, err
+	return ValidPayload{Slot: block.Slot, Block: block.Root, Hash: body.Payload}, err
 }
 
 // HasValidated reports whether the node has imported the payload that a block has bid for, and is not optimistic about it.
+// It asks by the block's root. Asked by slot, Lighthouse says whether its head is optimistic, whatever the payload is.
 func (p Past) HasValidated(ctx context.Context, block ValidPayload) bool {
 	ctx, cancel := blameless(ctx)
 	defer cancel()
-	answer, _, err := p.node.call(ctx, request{path: "/eth/v1/beacon/execution_payload_envelopes/" + stateID(block.Slot), limit: maxPastBlock})
+	answer, _, err := p.node.call(ctx, request{path: "/eth/v1/beacon/execution_payload_envelopes/" + block.Block.String(), limit: maxPastBlock})
 	if err != nil {
 		return false
 	}
@@ -87,8 +83,8 @@ func (c *Client) On(network duty.Network, spec duty.ChainSpec) *Client {
 	other.wall.Store(c.wall.Load())
 	var nodes []*node
 	for _, n := range c.nodes() {
-		twin := newNode(n.id, n.address, c.seams, nil)
-		twin.http = n.http
+		twin := newNode(n.id, n.address, other)
+		twin.http, twin.verified = n.http, n.verified
 		nodes = append(nodes, twin)
 	}
 	other.nodeList.Store(&nodes)

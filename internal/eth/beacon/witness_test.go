@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -73,7 +72,7 @@ func TestTheExcuseForOneBlocksPayloadCoversNoOtherHeader(t *testing.T) {
 		n := r.client.Pasts()[0].node
 		n.http.Transport = blockOfSlot9{optimistic: true}
 		for verified, want := range map[duty.Root]bool{{9}: true, {8}: false} {
-			n.update(func(h *health) { h.verified = verifiedBlock{9, verified, n.monotonic() + time.Hour} })
+			n.verified = &verifiedBlocks{blocks: []verifiedBlock{{slot: 9, root: verified}}}
 			if _, err := n.readHeader(r.t.Context(), headID); (err == nil) != want {
 				t.Errorf("the node has verified block %v, and its optimistic header of block %v gives: %v", verified, duty.Root{9}, err)
 			}

@@ -49,6 +49,16 @@ type Testimony struct {
 	beacon.ValidPayload
 }
 
+// isBidValidated leaves half of ctx's time for the payload before, since a node may be slow to serve a whole envelope.
+func (t Testimony) isBidValidated(ctx context.Context) bool {
+	if deadline, isBounded := ctx.Deadline(); isBounded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	return t.Witness.HasValidated(ctx, t.ValidPayload)
+}
+
 // Hear returns a witness's word on its head, and its final slot if that is needed. Both come from the first witness that
 // gives them in time, and finality first. So the head descends from the finalised block, whatever branches the others are on.
 func Hear(ctx context.Context, witnesses []Witness, needsFinal bool, patience time.Duration) (Testimony, duty.Slot, error) {
@@ -78,7 +88,7 @@ func Hear(ctx context.Context, witnesses []Witness, needsFinal bool, patience ti
 // That is the head, unless one of the two is behind, or the beacon node has yet to validate the payload of its head's bid.
 func (c *Client) Vouched(ctx context.Context, head Block, by Testimony, clock anchor.Clock) (_ Block, _ Testimony, err error) {
 	// Only the head's: a later block may have left an earlier one's payload out, and finality never reaches the head's.
-	if by.Bid == head.Hash && by.Witness.HasValidated(ctx, by.ValidPayload) {
+	if by.Bid == head.Hash && by.isBidValidated(ctx) {
 		return head, by, nil
 	}
 	if slot := clock.Slot(head.ownTime); by.Hash != head.Hash && by.Slot > slot {

@@ -3,7 +3,6 @@ package chain
 import (
 	"crypto/sha256"
 	"net/http"
-	"strings"
 	"sync"
 
 	"github.com/attestantio/go-eth2-client/spec/gloas"
@@ -32,6 +31,7 @@ type dialect struct {
 	saysPending         bool // of some heads, as the status of their payload
 	headV2FromGloas     bool // it takes the topic head_v2 at any time, and sends that event only from Gloas on
 	executesLate        bool // it takes a payload in first, and is optimistic while it executes that
+	doubtsEmptyFinal    bool // it calls its finalised block optimistic if that block's payload never came
 	forgetsPreferences  bool // when it restarts: see restarts.go
 
 	blockAgain, envelopeAgain *apiError // its answer to one that it has already; nil for a plain success
@@ -74,7 +74,8 @@ var dialects = map[string]dialect{
 	},
 	scenario.DialectNimbus: {
 		version: "Nimbus/v26.12.1", zeroDistance: true, passesOnEarlyEnvelopes: true, listsUpToGloas: true,
-		listsNoDebts: true, untimedPayloads: true, gossipOnly: true, headV2FromGloas: true, retired: stillServed,
+		listsNoDebts: true, untimedPayloads: true, gossipOnly: true, headV2FromGloas: true, doubtsEmptyFinal: true,
+		retired:       stillServed,
 		envelopeAgain: &apiError{Code: http.StatusBadRequest, Message: "the envelope failed validation"},
 	},
 	scenario.DialectPrysm: {
@@ -135,15 +136,8 @@ func (s *server) answersRepeats() bool {
 	return false
 }
 
-// pastEnvelope answers for a slot. Its payload is empty, and has the hash by which the ledger knows it.
-func (s *server) pastEnvelope(c *call) error {
-	b, err := s.namedBlock(c)
-	if err != nil {
-		return err
-	}
-	if !s.world.underGloas(b.slot) || !c.view.hasPayload(b) {
-		return errNoEnvelope
-	}
+// pastEnvelope gives a payload that is empty, and has the hash by which the ledger knows it.
+func (s *server) pastEnvelope(c *call, b block) error {
 	payload := buildPayload(&gloas.ExecutionPayloadBid{Slot: phase0.Slot(b.slot)}, 0, noiseFrom(b.root))
 	payload.BlockHash = s.payloadHash(c.view, b)
 	return s.sendEnvelope(c, &gloas.SignedExecutionPayloadEnvelope{
@@ -153,10 +147,10 @@ func (s *server) pastEnvelope(c *call) error {
 
 var errNoEnvelope = &apiError{Code: http.StatusNotFound, Message: "the node has no such envelope"}
 
-// importedEnvelope knows only the latest envelope of ours by its block's root.
+// importedEnvelope knows the chain's envelopes, and the latest one of ours by its block's root.
 func (s *server) importedEnvelope(c *call) error {
-	if !strings.HasPrefix(c.request.PathValue("block"), "0x") {
-		return s.pastEnvelope(c)
+	if b, err := s.namedBlock(c); err == nil && s.world.underGloas(b.slot) && c.view.hasPayload(b) {
+		return s.pastEnvelope(c, b)
 	}
 	s.gossip.mu.Lock()
 	block, envelope := s.gossip.block, s.gossip.envelope
@@ -171,5 +165,5 @@ func (s *server) importedEnvelope(c *call) error {
 func (s *server) sendEnvelope(c *call, envelope encodable) error {
 	fork := s.forkName(c.view.slot)
 	c.Header().Set(versionHeader, fork)
-	return c.sendEncoded(envelope, object{"version": fork, "execution_optimistic": false, "finalized": false})
+	return c.sendEncoded(envelope, object{"version": fork, "execution_optimistic": c.view.optimistic(), "finalized": false})
 }

@@ -62,9 +62,17 @@ func (v View) blockWithRoot(root duty.Root) (block, error) {
 	return block{}, errNoBlock
 }
 
+// doubts reports whether the node calls a block optimistic.
+func (v View) doubts(b block) bool {
+	if v.dialect().doubtsEmptyFinal && !v.world.keepsPayload(b) && b.slot == v.ancestor(v.world.firstSlotOf(v.finalized())).slot {
+		return true
+	}
+	return v.optimistic()
+}
+
 func (c *call) sendBlock(b block, data any) error {
 	finalized := b.slot <= c.view.world.firstSlotOf(c.view.finalized())
-	return sendJSON(c, object{"execution_optimistic": c.view.optimistic(), "finalized": finalized, "data": data})
+	return sendJSON(c, object{"execution_optimistic": c.view.doubts(b), "finalized": finalized, "data": data})
 }
 
 func (s *server) blockRoot(c *call) error {

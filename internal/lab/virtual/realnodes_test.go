@@ -171,7 +171,7 @@ func TestRealTekuRefusesARepeatedEnvelope(t *testing.T) {
 					}))
 					o.Nodes[0].Use(virtual.On("/beacon/execution_payload_envelopes", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 						if r.Method == http.MethodGet { // whether the node has imported it
-							if strings.Contains(r.URL.Path, "/0x") { // the proof of the pool's log asks by slot
+							if r.Header.Get("Accept") == "application/octet-stream" { // the proof of the pool's log asks for JSON
 								mu.Lock()
 								gets++
 								mu.Unlock()

@@ -29,7 +29,16 @@ type reading struct {
 }
 
 // readNode asks one beacon node alone, so that a fallback node cannot hide that node's fault.
-func (e *exam) readNode(ctx context.Context, url string) (r reading) {
+// A node that is out of sync may only be executing the slot's payload, for which a request waits half of its time at most.
+func (e *exam) readNode(ctx context.Context, url string) reading {
+	r := e.readNodeWithin(ctx, url, timeout)
+	if beacon.IsOutOfSync(r.err) {
+		r = e.readNodeWithin(ctx, url, timeout+2*time.Duration(e.record.ChainSpec().SlotMS)*time.Millisecond)
+	}
+	return r
+}
+
+func (e *exam) readNodeWithin(ctx context.Context, url string, timeout time.Duration) (r reading) {
 	node, err := beacon.NewWith(beacon.Seams{Sockets: e.Sockets, Monotonic: monotonic.Now}, url)
 	if err != nil {
 		return reading{err: err}
