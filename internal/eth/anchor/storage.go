@@ -40,3 +40,6 @@ func ClaimSlot(key duty.Address) duty.Root { return slotOf(key[:]) }
 
 // Stored returns what that slot holds.
 func (c Claim) Stored() duty.Root { return duty.Root(c.encode()) }
+
+// StoredClaim is the reverse of Stored.
+func StoredClaim(held duty.Root) Claim { return decodeClaim(held) }

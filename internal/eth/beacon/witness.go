@@ -6,7 +6,28 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file has a node's word on the execution chain, against which an operator proves a pool's log.
+// This file has a node's word on the execution chain, against which a pool's log and its claims are proved.
+
+// Witness is one beacon node. Past is one.
+type Witness interface {
+	// FinalSlot returns the last slot up to which the chain's payloads are final.
+	FinalSlot(context.Context) (duty.Slot, error)
+	// ValidPayload returns the latest payload that the block of a slot, AtHead or AtFinal shows to be valid and the chain's.
+	ValidPayload(context.Context, duty.Slot) (ValidPayload, error)
+	// HasValidated reports whether the payload that a block has bid for is known to be valid too.
+	HasValidated(context.Context, ValidPayload) bool
+}
+
+// AtFinal stands for the slot of a node's finalised block. The payload that this block vouches for is final.
+const AtFinal = AtHead - 1
+
+// Witnesses returns the client's nodes, the best first.
+func (c *Client) Witnesses() (all []Witness) {
+	for _, past := range c.Pasts() {
+		all = append(all, past)
+	}
+	return all
+}
 
 // ValidPayload is an execution block that a node has validated, and that its chain has.
 type ValidPayload struct {
@@ -16,7 +37,7 @@ type ValidPayload struct {
 	Bid   duty.Root // under Gloas, the payload that this beacon block has bid for. See HasValidated
 }
 
-// ValidPayload returns the latest payload that the block of a slot, or of AtHead, vouches for. An unverified block gives none.
+// ValidPayload returns the latest payload that the block of a slot vouches for. An unverified block gives none.
 //
 // Under Gloas that is the one on which the bid builds. The bid's own may never be revealed, and so nobody may have
 // checked it: a builder can bid with the hash of a header that has any state root.
@@ -26,11 +47,20 @@ func (p Past) ValidPayload(ctx context.Context, slot duty.Slot) (ValidPayload, e
 	if err := p.client.admit(ctx, p.node); err != nil {
 		return ValidPayload{}, err
 	}
-	block, err := p.node.readHeader(ctx, stateID(slot))
+	id := stateID(slot)
+	if slot == AtFinal {
+		id = finalizedID
+	}
+	block, err := p.node.readHeader(ctx, id)
 	if err != nil {
 		return ValidPayload{}, markNoHistory(err)
 	}
-	body, err := p.Body(ctx, block)
+	var body Body
+	if slot == AtFinal { // only the head can settle that this block is valid, and has: see excuses
+		body, _, err = p.node.rawBody(ctx, block)
+	} else {
+		body, err = p.Body(ctx, block)
+	}
 	if body.Bid != nil {
 		return ValidPayload{block.Slot, block.Root, body.Bid.Parent, body.Bid.Payload}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
@@ -13,8 +14,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/trie"
 )
 
-// This file reads a lane without believing the execution node. A beacon node names a block's hash, the header leads from
-// that to the state root, and a proof from there to the lane's word. The word covers each record and its time.
+// This file reads our contracts without believing the execution node. A beacon node names a block's hash, the header leads from
+// that to the state root, and a proof from there to a claim, or to a lane's word. The word covers each record and its time.
 
 var (
 	// ErrNoWitness means that no beacon node has said which execution blocks are the chain's.
@@ -25,27 +26,9 @@ var (
 	errHeader = fmt.Errorf("%w: the block's header does not hash to the block's name", ErrNoProof)
 )
 
-// Witness is one beacon node. beacon.Past fits.
-type Witness interface {
-	// FinalSlot returns the last slot up to which the chain's payloads are final.
-	FinalSlot(context.Context) (duty.Slot, error)
-	// ValidPayload returns the latest payload that the block of a slot, or of beacon.AtHead, shows to be valid and the chain's.
-	ValidPayload(context.Context, duty.Slot) (beacon.ValidPayload, error)
-	// HasValidated reports whether the payload that a block has bid for is known to be valid too.
-	HasValidated(context.Context, beacon.ValidPayload) bool
-}
-
-// Witnesses returns a client's nodes, the best first.
-func Witnesses(consensus *beacon.Client) (all []Witness) {
-	for _, past := range consensus.Pasts() {
-		all = append(all, past)
-	}
-	return all
-}
-
 // Testimony is a witness's word on one payload.
 type Testimony struct {
-	Witness Witness
+	Witness beacon.Witness
 	beacon.ValidPayload
 }
 
@@ -61,8 +44,8 @@ func (t Testimony) isBidValidated(ctx context.Context) bool {
 
 // Hear returns a witness's word on its head, and its final slot if that is needed. Both come from the first witness that
 // gives them in time, and finality first. So the head descends from the finalised block, whatever branches the others are on.
-func Hear(ctx context.Context, witnesses []Witness, needsFinal bool, patience time.Duration) (Testimony, duty.Slot, error) {
-	hear := func(w Witness) (head beacon.ValidPayload, final duty.Slot, err error) {
+func Hear(ctx context.Context, witnesses []beacon.Witness, needsFinal bool, patience time.Duration) (Testimony, duty.Slot, error) {
+	hear := func(w beacon.Witness) (head beacon.ValidPayload, final duty.Slot, err error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		if needsFinal {
@@ -99,10 +82,7 @@ func (c *Client) Vouched(ctx context.Context, head Block, by Testimony, clock an
 	if by.Hash == head.Hash {
 		return head, by, nil
 	}
-	block, err := c.block(ctx, "eth_getBlockByHash", by.Hash)
-	if errors.Is(err, errEmpty) || err == nil && block.Hash != by.Hash {
-		err = c.failed("eth_getBlockByHash", fmt.Errorf("%w: it lacks block %v", ErrNoProof, by.Hash))
-	}
+	block, err := c.Named(ctx, by.Hash)
 	return block, by, err
 }
 
@@ -120,36 +100,93 @@ func (p *proof) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-// ProveTip returns a lane's tip as of a block. It is as true as the block's hash.
-func (c *Client) ProveTip(ctx context.Context, lane anchor.Lane, at Block) (anchor.Tip, error) {
+// slotsPerProof keeps an answer well under maxAnswer, at some 7 kB for a slot of a large contract.
+const slotsPerProof = 128
+
+// prove returns the root of a contract's storage, and up to slotsPerProof of its slots. They are as true as the block's hash.
+func (c *Client) prove(ctx context.Context, contract duty.Address, slots []duty.Root, at Block) (duty.Root, []duty.Root, error) {
 	const method = "eth_getProof"
 	if at.state == (duty.Root{}) {
-		return anchor.Tip{}, c.failed("eth_getBlockByNumber", errHeader)
+		return duty.Root{}, nil, c.failed("eth_getBlockByNumber", errHeader)
 	}
-	slots := anchor.TipSlots(lane)
 	var answer struct {
 		AccountProof proof
-		StorageProof [len(slots)]struct{ Proof proof }
+		StorageProof [slotsPerProof]struct{ Proof proof }
 	}
-	err := c.call(ctx, &answer, method, anchor.Anchor.Address, slots, map[string]any{"blockHash": at.Hash})
+	err := c.call(ctx, &answer, method, contract, slots, map[string]any{"blockHash": at.Hash})
 	if _, refused := errors.AsType[*Refusal](err); refused || errors.Is(err, errEmpty) {
 		err = fmt.Errorf("%w: %w", err, ErrNoProof)
 	}
 	if err != nil {
-		return anchor.Tip{}, err
+		return duty.Root{}, nil, err
 	}
-	account, err := answer.AccountProof.nodes.Account(at.state, anchor.Anchor.Address)
+	account, err := answer.AccountProof.nodes.Account(at.state, contract)
 	if errors.Is(err, trie.ErrNoAccount) || err == nil && !account.HasCode { // anybody can send ether there
-		return anchor.Tip{}, c.failed(method, fmt.Errorf("%w at %v, as of block %d", ErrNotDeployed, anchor.Anchor.Address, at.Number))
+		return duty.Root{}, nil, c.failed(method, fmt.Errorf("%w at %v, as of block %d", ErrNotDeployed, contract, at.Number))
 	}
-	var held [len(slots)]duty.Root
+	held := make([]duty.Root, len(slots))
 	for i := 0; err == nil && i < len(slots); i++ {
 		held[i], err = answer.StorageProof[i].Proof.nodes.Slot(account, slots[i])
 	}
 	if err != nil {
-		return anchor.Tip{}, c.failed(method, fmt.Errorf("%w: %w", ErrNoProof, err))
+		return duty.Root{}, nil, c.failed(method, fmt.Errorf("%w: %w", ErrNoProof, err))
 	}
-	return anchor.StoredTip(held), nil
+	return account.Storage, held, nil
+}
+
+// ProveTip returns a lane's tip as of a block.
+func (c *Client) ProveTip(ctx context.Context, lane anchor.Lane, at Block) (anchor.Tip, error) {
+	slots := anchor.TipSlots(lane)
+	_, held, err := c.prove(ctx, anchor.Anchor.Address, slots[:], at)
+	if err != nil {
+		return anchor.Tip{}, err
+	}
+	return anchor.StoredTip([len(slots)]duty.Root(held)), nil
+}
+
+// ProveClaimsRoot returns a digest of all claims as of a block.
+func (c *Client) ProveClaimsRoot(ctx context.Context, at Block) (duty.Root, error) {
+	root, _, err := c.prove(ctx, anchor.Claims.Address, []duty.Root{}, at)
+	return root, err
+}
+
+// ProveClaims returns the claims of some claim keys as of a block.
+func (c *Client) ProveClaims(ctx context.Context, keys []duty.Address, at Block) (claims []anchor.Claim, _ error) {
+	for batch := range slices.Chunk(keys, slotsPerProof) {
+		var slots []duty.Root
+		for _, key := range batch {
+			slots = append(slots, anchor.ClaimSlot(key))
+		}
+		_, held, err := c.prove(ctx, anchor.Claims.Address, slots, at)
+		if err != nil {
+			return nil, err
+		}
+		for _, value := range held {
+			claims = append(claims, anchor.StoredClaim(value))
+		}
+	}
+	return claims, nil
+}
+
+// ProveAncestor returns the block of a number to which a block's parents lead.
+func (c *Client) ProveAncestor(ctx context.Context, b Block, number uint64) (_ Block, err error) {
+	for err == nil && b.Number > number {
+		b, err = c.Named(ctx, b.Parent)
+	}
+	return b, err
+}
+
+// Named returns the block that has a hash. Its fields are as true as that hash.
+func (c *Client) Named(ctx context.Context, hash duty.Root) (Block, error) {
+	const method = "eth_getBlockByHash"
+	b, err := c.block(ctx, method, hash)
+	switch {
+	case errors.Is(err, errEmpty) || err == nil && b.Hash != hash:
+		return Block{}, c.failed(method, fmt.Errorf("%w: it lacks block %v", ErrNoProof, hash))
+	case err == nil && b.state == duty.Root{}:
+		return Block{}, c.failed(method, errHeader)
+	}
+	return b, err
 }
 
 // checkPlace fails unless the chain of a vouched head has had at most a block's number of blocks by that block's slot.

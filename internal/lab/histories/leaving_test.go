@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/tier"
 	poolfolder "github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -304,6 +305,10 @@ func (w *world) checkUnderHistory(old *sharing, epoch, source duty.Epoch, histor
 	}
 	w.fail("two committees: %v could sign in epoch %d with source %d, and in epoch %d its owner got the history %+v",
 		old, epoch, source, history.epoch, history.watermark)
+}
+
+func (n *beaconNode) Witnesses() []beacon.Witness {
+	return n.w.ledger.Witnesses(ledger.Faultless)(n.w.spec)
 }
 
 func (*beaconNode) PQRegistrations(context.Context) ([]beacon.PQRegistration, error) { return nil, nil }

@@ -12,7 +12,7 @@
 //   - `finalized`: the block of the finalised checkpoint, or under Gloas the one before it.
 //   - `fork`: the node follows a branch with no transactions, and finalises no more.
 //   - state: only of the last 128 blocks. A header hashes to its block's name, and `eth_getProof` proves a lane under its
-//     state root. The trie has no balances and no claims.
+//     state root. The trie has no balances.
 //   - requests: twins of the contracts of EIP-7002, EIP-7251 and EIP-8483, with their queues and fees. The next beacon
 //     block applies what they hand on.
 //   - gas: near to geth's under Osaka. Take no figure from it.

@@ -146,6 +146,14 @@ func (r *request) stateFor(b *block) *block {
 	if old := r.view.fault.StateOf; 0 < old && old < b.number {
 		return r.view.at(old)
 	}
+	if claim := r.view.fault.FalseClaim; claim != (anchor.Claim{}) {
+		forged := *b
+		forged.state = b.state.clone()
+		for key := range forged.state.claims {
+			forged.state.claims[key] = claim
+		}
+		return &forged
+	}
 	return b
 }
 

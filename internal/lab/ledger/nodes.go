@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sort"
 
+	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
@@ -33,6 +34,8 @@ type Fault struct {
 	FinalStuckAt duty.Slot // its finalised block gets no further than this slot
 	StateOf      uint64    // it runs each call, and makes each proof, for a later block at the block with this number
 	NoProofs     bool      // it refuses eth_getProof
+
+	FalseClaim anchor.Claim // it runs each call, and makes each proof, as if each claim that was ever written were this one
 
 	// From the slot after ForkAfter, it follows a branch with no transactions.
 	ForkAfter duty.Slot

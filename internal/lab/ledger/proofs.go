@@ -16,28 +16,30 @@ import (
 
 // This file has all that ties a lane to the beacon chain: the state's tries, the header, and a beacon node's word.
 
-// tries are a state's. They have the contracts and the lanes, and no balance or claim.
-type tries struct{ accounts, lanes Trie }
+// tries are a state's. They have the contracts and their storage, and no balance.
+type tries struct {
+	accounts Trie
+	storage  map[duty.Address]Trie
+}
 
 func (s *state) grown() *tries {
 	if s.tries != nil {
 		return s.tries
 	}
-	slots := map[duty.Root][]byte{}
-	for slot, held := range s.laneSlots() {
-		slots[anchor.Keccak(slot[:])] = rlp.Number(held[:])
-	}
-	lanes, accounts, code := NewTrie(slots), map[duty.Root][]byte{}, anchor.Keccak(twinCode)
+	storage, accounts, code := map[duty.Address]Trie{}, map[duty.Root][]byte{}, anchor.Keccak(twinCode)
 	for address, isDeployed := range s.deployed {
-		storage := trie.Empty
-		if address == anchor.Anchor.Address {
-			storage = lanes.Root
+		if !isDeployed {
+			continue
 		}
-		if isDeployed {
-			accounts[anchor.Keccak(address[:])] = rlp.List(rlp.Uint(1), rlp.Uint(0), rlp.String(storage[:]), rlp.String(code[:]))
+		slots := map[duty.Root][]byte{}
+		for slot, held := range s.slotsOf(address) {
+			slots[anchor.Keccak(slot[:])] = rlp.Number(held[:])
 		}
+		storage[address] = NewTrie(slots)
+		root := storage[address].Root
+		accounts[anchor.Keccak(address[:])] = rlp.List(rlp.Uint(1), rlp.Uint(0), rlp.String(root[:]), rlp.String(code[:]))
 	}
-	s.tries = &tries{NewTrie(accounts), lanes}
+	s.tries = &tries{NewTrie(accounts), storage}
 	return s.tries
 }
 
@@ -75,7 +77,7 @@ func getProof(r *request) (any, error) {
 	}
 	tries, storage := r.stateFor(b).state.grown(), []object{}
 	for _, slot := range slots {
-		storage = append(storage, object{"key": slot, "proof": listed(tries.lanes, slot[:])})
+		storage = append(storage, object{"key": slot, "proof": listed(tries.storage[address], slot[:])})
 	}
 	return object{"address": address, "accountProof": listed(tries.accounts, address[:]), "storageProof": storage}, nil
 }
@@ -88,8 +90,8 @@ func (l *Ledger) PayloadOn(node uint32, s duty.Slot) (hash duty.Root, found bool
 
 // Witnesses stands in for a beacon node, in tests that have no simulated beacon chain. That node is on the same branch as
 // one of the ledger's, whatever Fault says of branches and of finality. So only Faultless gives an honest one.
-func (l *Ledger) Witnesses(node uint32) func(duty.ChainSpec) []execution.Witness {
-	return func(duty.ChainSpec) []execution.Witness { return []execution.Witness{witness{l, node}} }
+func (l *Ledger) Witnesses(node uint32) func(duty.ChainSpec) []beacon.Witness {
+	return func(duty.ChainSpec) []beacon.Witness { return []beacon.Witness{witness{l, node}} }
 }
 
 type witness struct {
@@ -111,7 +113,9 @@ func (w witness) ValidPayload(_ context.Context, slot duty.Slot) (beacon.ValidPa
 		return beacon.ValidPayload{}, beacon.ErrNoGenesis
 	}
 	b := w.view(w.node).latest(slot)
-	if slot != beacon.AtHead && b.slot != slot {
+	if slot == beacon.AtFinal {
+		b = w.view(w.node).final
+	} else if slot != beacon.AtHead && b.slot != slot {
 		return beacon.ValidPayload{}, fmt.Errorf("the beacon node has no block of slot %d", slot)
 	}
 	return beacon.ValidPayload{Slot: b.slot, Hash: b.hash}, nil

@@ -9,22 +9,21 @@ import (
 // chain begins with the records and claims that a ledger has taken before Begin.
 func (l *Ledger) Storage(contract anchor.Contract) map[duty.Root]duty.Root {
 	defer l.enter()()
-	state := l.tip().state
-	if contract.Address == anchor.Anchor.Address {
-		return state.laneSlots()
-	}
-	slots := map[duty.Root]duty.Root{}
-	for key, claim := range state.claims {
-		slots[anchor.ClaimSlot(key)] = claim.Stored()
-	}
-	return slots
+	return l.tip().state.slotsOf(contract.Address)
 }
 
-func (s *state) laneSlots() map[duty.Root]duty.Root {
+func (s *state) slotsOf(contract duty.Address) map[duty.Root]duty.Root {
 	slots := map[duty.Root]duty.Root{}
-	for lane, tip := range s.lanes {
-		for i, slot := range anchor.TipSlots(lane) {
-			slots[slot] = tip.Stored()[i]
+	switch contract {
+	case anchor.Anchor.Address:
+		for lane, tip := range s.lanes {
+			for i, slot := range anchor.TipSlots(lane) {
+				slots[slot] = tip.Stored()[i]
+			}
+		}
+	case anchor.Claims.Address:
+		for key, claim := range s.claims {
+			slots[anchor.ClaimSlot(key)] = claim.Stored()
 		}
 	}
 	return slots

@@ -88,7 +88,7 @@ func (e *exam) readExecution(ctx context.Context, consensus *beacon.Client, node
 func tryProof(ctx context.Context, consensus *beacon.Client, node *execution.Client, at execution.Block, clock anchor.Clock) error {
 	hearing, cancel := context.WithTimeout(ctx, timeout/2)
 	defer cancel()
-	by, _, unheard := execution.Hear(hearing, execution.Witnesses(consensus), false, timeout/4)
+	by, _, unheard := execution.Hear(hearing, consensus.Witnesses(), false, timeout/4)
 	var err error
 	if unheard == nil {
 		at, _, err = node.Vouched(ctx, at, by, clock)

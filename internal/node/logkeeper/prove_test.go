@@ -20,12 +20,12 @@ import (
 )
 
 // startBeside starts a keeper with some beacon nodes.
-func (w *world) startBeside(witnesses ...execution.Witness) *running {
-	return w.start(1, "", func(c *Config) { c.Witnesses = func(duty.ChainSpec) []execution.Witness { return witnesses } })
+func (w *world) startBeside(witnesses ...beacon.Witness) *running {
+	return w.start(1, "", func(c *Config) { c.Witnesses = func(duty.ChainSpec) []beacon.Witness { return witnesses } })
 }
 
 // beaconOf returns a beacon node that is on the branch of one of the ledger's nodes.
-func (w *world) beaconOf(node uint32) execution.Witness {
+func (w *world) beaconOf(node uint32) beacon.Witness {
 	return w.ledger.Witnesses(node)(duty.ChainSpec{})[0]
 }
 
@@ -123,7 +123,7 @@ func TestAnExecutionNodeAloneMakesNoSparseForkBusy(t *testing.T) {
 
 // troubled is a beacon node that fails on its head.
 type troubled struct {
-	execution.Witness
+	beacon.Witness
 	failure error
 }
 

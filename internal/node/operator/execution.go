@@ -35,9 +35,9 @@ func (o *operator) executionNodes(c Config) ([]*execution.Client, error) {
 }
 
 // witnesses returns the beacon nodes. Until a person has confirmed our chain spec, they are held to the pool's.
-func (o *operator) witnesses(ofPool duty.ChainSpec) []execution.Witness {
+func (o *operator) witnesses(ofPool duty.ChainSpec) []beacon.Witness {
 	if o.pinned.waiting() {
-		return execution.Witnesses(o.node.On(o.record.Network, ofPool))
+		return o.node.On(o.record.Network, ofPool).Witnesses()
 	}
-	return execution.Witnesses(o.node)
+	return o.node.Witnesses()
 }

@@ -3,8 +3,8 @@ package startcheck
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 )
@@ -43,8 +43,8 @@ func TestMembersWhoseNodesBothLieCannotTellAMoveFromNone(t *testing.T) {
 	}
 }
 
-func (w *world) witnessesOf(operator id) func(duty.ChainSpec) []execution.Witness {
-	return func(spec duty.ChainSpec) []execution.Witness {
+func (w *world) witnessesOf(operator id) func(duty.ChainSpec) []beacon.Witness {
+	return func(spec duty.ChainSpec) []beacon.Witness {
 		if w.beaconsLieToo.Load() {
 			return w.ledger.Witnesses(uint32(operator))(spec)
 		}

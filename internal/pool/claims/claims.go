@@ -4,6 +4,7 @@
 // A pool deals a key's first import only once it holds that claim for good, and releases it only once it can never sign
 // for the key again. No pool releases another's claim: members that are lost look just like members that are cut off.
 // Nothing is kept on disk: a command that is killed reads the claims again, and sends what they lack.
+// No execution node is believed: each claim is proved against a beacon node's block, as a pool's log is.
 // model/chainlog has the search.
 //
 // A pool may have a key from before claims, and lack the whole key. It then writes the members' claim, under a key that
@@ -21,7 +22,6 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/pool/sender"
@@ -99,12 +99,14 @@ func Release(k *Key) []anchor.Claim {
 
 // Book reads and writes claims for one command. It is not safe for concurrent use.
 type Book struct {
-	sender  *sender.Sender
-	chainID uint64
+	sender    *sender.Sender
+	chainID   uint64
+	witnesses Witnesses
+	proved    map[duty.Root]map[duty.Address]anchor.Claim // by the digest of all claims
 }
 
 // Open reads the claims of some whole keys, and returns them in that order.
-func Open(ctx context.Context, s *sender.Sender, secrets []*tbls.SecretKey) (_ *Book, keys []*Key, err error) {
+func Open(ctx context.Context, s *sender.Sender, by Witnesses, secrets []*tbls.SecretKey) (_ *Book, keys []*Key, err error) {
 	ours := HolderOf(s.Log.Head().Lane.ID)
 	for _, secret := range secrets {
 		whole := secret.Bytes()
@@ -112,26 +114,31 @@ func Open(ctx context.Context, s *sender.Sender, secrets []*tbls.SecretKey) (_ *
 		keys = append(keys, &Key{Public: secret.PublicKey(), signer: wallet.ClaimKey(whole[:]), members: membersKey(signed), ours: ours})
 		clear(whole[:])
 	}
-	return open(ctx, s, keys)
+	return open(ctx, s, by, keys)
 }
 
 // OpenByMembers is Open for the members' claims alone. It takes each validator's signature on keyapi.ClaimMessage.
-func OpenByMembers(ctx context.Context, s *sender.Sender, signed map[tbls.PublicKey]tbls.Signature) (_ *Book, keys []*Key, _ error) {
+func OpenByMembers(
+	ctx context.Context, s *sender.Sender, by Witnesses, signed map[tbls.PublicKey]tbls.Signature,
+) (_ *Book, keys []*Key, _ error) {
 	for _, public := range slices.SortedFunc(maps.Keys(signed), tbls.PublicKey.Compare) {
 		signer := membersKey(signed[public])
 		keys = append(keys, &Key{Public: public, signer: signer, members: signer, ours: HolderOf(s.Log.Head().Lane.ID)})
 	}
-	return open(ctx, s, keys)
+	return open(ctx, s, by, keys)
 }
 
 func membersKey(signed tbls.Signature) wallet.Key {
 	return wallet.DeriveKey(signed[:], "splitkey members' claim key")
 }
 
-func open(ctx context.Context, s *sender.Sender, keys []*Key) (_ *Book, _ []*Key, err error) {
-	b := &Book{sender: s}
+func open(ctx context.Context, s *sender.Sender, by Witnesses, keys []*Key) (_ *Book, _ []*Key, err error) {
+	b := &Book{sender: s, witnesses: by, proved: map[duty.Root]map[duty.Address]anchor.Claim{}}
 	if b.chainID, err = s.Node.ChainID(ctx); err == nil {
-		_, err = b.readHead(ctx, keys)
+		err = b.askNodes(ctx, func(p prover) error {
+			_, err := p.readHead(ctx, keys)
+			return err
+		})
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot read the keys' claims: %w", err)
@@ -174,31 +181,4 @@ func inCalls(signed []anchor.SignedClaim) (calls []anchor.Call) {
 		calls = append(calls, anchor.ClaimCall(batch))
 	}
 	return calls
-}
-
-func (b *Book) readHead(ctx context.Context, keys []*Key) (execution.Block, error) {
-	head, err := b.sender.Node.Head(ctx)
-	if err != nil {
-		return head, err
-	}
-	claims, err := b.read(ctx, keys, head)
-	for i, claim := range claims {
-		keys[i].reading = claim
-	}
-	return head, err
-}
-
-func (b *Book) read(ctx context.Context, keys []*Key, at execution.Block) (readings []reading, _ error) {
-	var addresses []duty.Address
-	for _, k := range keys {
-		addresses = append(addresses, k.signer.Address(), k.members.Address())
-	}
-	claims, err := b.sender.Node.Claims(ctx, addresses, at)
-	if err != nil {
-		return nil, err
-	}
-	for pair := range slices.Chunk(claims, 2) {
-		readings = append(readings, readingOf(pair[0], pair[1]))
-	}
-	return readings, nil
 }

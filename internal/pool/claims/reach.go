@@ -47,7 +47,11 @@ func (b *Book) await(ctx context.Context, goal Goal, keys []*Key) error {
 	lastGood := time.Now()
 	err := b.sender.Until(ctx, func() (step string, done, total int) {
 		var isOver bool
-		if isOver, failure = b.look(ctx, goal, keys, &seen); failure == nil {
+		failure = b.askNodes(ctx, func(p prover) (err error) {
+			isOver, err = p.look(ctx, goal, keys, &seen)
+			return err
+		})
+		if failure == nil {
 			lastGood = time.Now()
 		}
 		if isOver || time.Since(lastGood) > patience {
@@ -67,8 +71,8 @@ type sighting struct {
 	claims []reading
 }
 
-func (b *Book) look(ctx context.Context, goal Goal, keys []*Key, seen *sighting) (isOver bool, _ error) {
-	head, err := b.readHead(ctx, keys)
+func (p prover) look(ctx context.Context, goal Goal, keys []*Key, seen *sighting) (isOver bool, _ error) {
+	head, err := p.readHead(ctx, keys)
 	if err != nil {
 		return false, err
 	}
@@ -86,24 +90,24 @@ func (b *Book) look(ctx context.Context, goal Goal, keys []*Key, seen *sighting)
 	if !slices.Equal(claims, seen.claims) {
 		*seen = sighting{head, claims}
 	}
-	return b.isFinal(ctx, keys, seen)
+	return p.isFinal(ctx, keys, seen)
 }
 
 // isFinal asks for the claims at the finalised block. A node may have dropped that state, as geth does after 128 blocks.
 // The claims are then final once the block that has shown them is.
-func (b *Book) isFinal(ctx context.Context, keys []*Key, seen *sighting) (bool, error) {
-	final, err := b.sender.Node.Finalized(ctx)
+func (p prover) isFinal(ctx context.Context, keys []*Key, seen *sighting) (bool, error) {
+	final, err := p.final(ctx)
 	if err != nil {
 		return false, err
 	}
-	claims, err := b.read(ctx, keys, final)
+	claims, err := p.read(ctx, keys, final)
 	if !execution.MayLackState(err) {
 		return err == nil && slices.Equal(claims, seen.claims), err
 	}
 	if final.Number < seen.block.Number {
 		return false, nil
 	}
-	onChain, err := b.sender.Node.BlockAt(ctx, seen.block.Number)
+	onChain, err := p.node.ProveAncestor(ctx, final, seen.block.Number)
 	if err == nil && onChain.Hash != seen.block.Hash {
 		*seen = sighting{}
 		return false, nil

@@ -19,6 +19,7 @@ import (
 // Beacon is what a pool asks of a beacon node.
 type Beacon interface {
 	beacon.ForkSource
+	Witnesses() []beacon.Witness
 	Justified(ctx context.Context, present duty.Epoch) (duty.Epoch, error)
 	Validators(context.Context, []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error)
 	Liveness(context.Context, duty.Epoch, []duty.ValidatorIndex) (map[duty.ValidatorIndex]bool, error)

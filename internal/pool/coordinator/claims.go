@@ -131,7 +131,7 @@ func (p *Pool) ReleaseClaims(ctx context.Context, secrets []*tbls.SecretKey) (re
 	secrets = slices.DeleteFunc(slices.Clone(secrets), func(secret *tbls.SecretKey) bool {
 		return !c.hasEnded(manifest.ImportID(secret.PublicKey()))
 	})
-	book, keys, err := claims.Open(ctx, c.sender, secrets)
+	book, keys, err := claims.Open(ctx, c.sender, c.claimWitnesses, secrets)
 	if err != nil {
 		return 0, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/wallet"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -170,6 +171,20 @@ func TestAClaimThatAReorgGivesToAnotherPoolDealsNothing(t *testing.T) {
 		r.ok(err)
 		r.fails(isTaken, o)
 		r.equal("dealt", r.dealt(), []id{})
+	})
+}
+
+// The node says that the key's claim is the importer's own, and its proofs are of a state in which that is so.
+func TestANodeThatLiesAboutAClaimHasNothingDealt(t *testing.T) {
+	withRival(t, func(r rivals) {
+		r.done(r.importInto(r.Context(), r.pool))
+		r.ok(r.other.ReadLog(r.Context()))
+		r.ledger.SetFault(poolsNode, ledger.Fault{FalseClaim: claimOf(r.other, 1)})
+		r.refused("does not prove", errorOf(r.importInto(r.Context(), r.other)))
+
+		r.other.Executions = []*execution.Client{r.other.Execution, r.ledger.Connect(r.Context(), ledger.Faultless)}
+		r.refused(isTaken, errorOf(r.importInto(r.Context(), r.other)))
+		r.equal("dealt", r.dealt(), r.everyone()[:4])
 	})
 }
 

@@ -1,16 +1,33 @@
 package coordinator
 
 import (
+	"context"
+	"time"
+
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/claims"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
+// claimWitnesses returns the beacon nodes against which claims are proved. A test network has none before its genesis.
+func (c *command) claimWitnesses(ctx context.Context) ([]beacon.Witness, error) {
+	if genesis := c.folder.Genesis(); genesis == 0 {
+		return nil, nil
+	} else if _, isPublic := c.Definition().Network.Known(); !isPublic && time.Now().Unix() < int64(genesis) {
+		return nil, nil
+	}
+	if _, err := c.Chain(ctx); err != nil {
+		return nil, err
+	}
+	return c.Beacon.Witnesses(), nil
+}
+
 // openClaims reads the claims of some whole keys, and notes their addresses for the status.
 func (c *command) openClaims(secrets []*tbls.SecretKey) (*claims.Book, []*claims.Key, error) {
-	book, keys, err := claims.Open(c.ctx, c.sender, secrets)
+	book, keys, err := claims.Open(c.ctx, c.sender, c.claimWitnesses, secrets)
 	if err != nil {
 		return nil, nil, err
 	}

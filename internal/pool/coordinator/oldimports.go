@@ -32,7 +32,7 @@ func (c *command) claimOldImports() error {
 			unsigned = filter(unsigned, func(v *validator) bool { return signed[v.PublicKey] == tbls.Signature{} })
 		}
 	}
-	book, keys, err := claims.OpenByMembers(c.ctx, c.sender, signed)
+	book, keys, err := claims.OpenByMembers(c.ctx, c.sender, c.claimWitnesses, signed)
 	if err == nil {
 		err = book.Reach(c.ctx, claims.Take, keys)
 	}

@@ -243,6 +243,8 @@ func (w *world) CurrentSlot(context.Context) (beacon.Slots, error) {
 	return beacon.Slots{Earliest: w.slot(), Latest: w.slot()}, nil
 }
 
+func (w *world) Witnesses() []beacon.Witness { return w.ledger.Witnesses(ledger.Faultless)(w.spec) }
+
 func (w *world) HeadSlot() duty.Slot { return w.slot() }
 
 func (w *world) Justified(context.Context, duty.Epoch) (duty.Epoch, error) { return w.epoch() - 1, nil }
