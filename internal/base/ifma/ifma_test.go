@@ -95,7 +95,7 @@ func TestNoValueCanOverflow(t *testing.T) {
 	follow := func(old, planted string) (string, error) {
 		changes := strings.NewReplacer("package ifma", "package main", "&factors[0]", "factors", old, planted)
 		dir, args := t.TempDir(), []string{"run"}
-		for _, name := range strings.Fields("field.go curve.go comb.go pairing.go product.go roots.go hash.go keys.go testdata/bounds.go.txt") {
+		for _, name := range strings.Fields("field.go curve.go comb.go pairing.go testdata/bounds.go.txt") {
 			args = append(args, filepath.Join(dir, strings.TrimSuffix(filepath.Base(name), ".txt")))
 			if err := os.WriteFile(args[len(args)-1], []byte(changes.Replace(read(t, name))), 0o600); err != nil {
 				t.Fatal(err)

@@ -3,6 +3,7 @@ package tbls
 import (
 	"flag"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -167,4 +168,29 @@ func TestDrawnAggregatesAreJudgedAsByBlst(t *testing.T) {
 			}
 		}
 	})
+}
+
+// outsidersOfG1 returns a point whose order is a power of each prime that divides the cofactor of G1.
+func outsidersOfG1() (points []*blst.P1Affine) {
+	number := func(hex string) *big.Int { n, _ := new(big.Int).SetString(hex, 16); return n }
+	all := new(big.Int).Mul(number("396c8c005555e1568c00aaab0000aaab"), number("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001"))
+	for _, order := range []int64{3, 11, 10177, 859267, 52437899} {
+		rest := new(big.Int).Set(all)
+		for new(big.Int).Mod(rest, big.NewInt(order)).Sign() == 0 {
+			rest.Div(rest, big.NewInt(order))
+		}
+		for x, found := byte(1), len(points); len(points) == found; x++ {
+			base := new(blst.P1Affine).Uncompress((&PublicKey{0: 0x80, 47: x})[:])
+			var sum blst.P1 // blst's own product holds only within the group
+			for bit := rest.BitLen() - 1; base != nil && bit >= 0; bit-- {
+				if sum.AddAssign(new(sum)); rest.Bit(bit) == 1 {
+					sum.AddAssign(base)
+				}
+			}
+			if !sum.Equals(new(blst.P1)) {
+				points = append(points, sum.ToAffine())
+			}
+		}
+	}
+	return points
 }

@@ -125,26 +125,6 @@ func endsInOne(f *blst.Fp12) bool {
 	return a.Equals(b)
 }
 
-// millerLoops multiplies the Miller loops of up to pairsAtOnce pairs. The lanes take as many as fill them.
-func millerLoops(keys []blst.P1Affine, digests []blst.P2Affine) *blst.Fp12 {
-	count := len(keys) / ifma.Lanes * ifma.Lanes
-	if !hasLanes || count == 0 {
-		return blst.Fp12MillerLoopN(digests, keys)
-	}
-	var factors [ifma.Lanes]blst.Fp12
-	ifma.MillerProduct(view[[ifma.Lanes]ifma.Fp12](&factors),
-		unsafe.Slice(view[ifma.G1](&keys[0]), count), unsafe.Slice(view[ifma.G2](&digests[0]), count))
-	product := &factors[0]
-	for lane := 1; lane < ifma.Lanes; lane++ {
-		product.MulAssign(&factors[lane])
-	}
-	conjugate(product)
-	if count < len(keys) {
-		product.MulAssign(blst.Fp12MillerLoopN(digests[count:], keys[count:]))
-	}
-	return product
-}
-
 func conjugate(x *blst.Fp12) *blst.Fp12 {
 	C.blst_fp12_conjugate(unsafe.Pointer(x))
 	return x

@@ -171,21 +171,3 @@ func BenchmarkDuty(b *testing.B) {
 		run("find a liar", func() { public.Recover(d, nil, []Partial{{1, p[1].Point}, p[1], p[2], p[3]}) })
 	})
 }
-
-// A reader of a pool's log must give the same verdict on any processor.
-func TestLanesChangeNoProductOfPairings(t *testing.T) {
-	var keys []blst.P1Affine
-	var digests []blst.P2Affine
-	for i, key := range randomKeys(pairsAtOnce) {
-		keys, digests = append(keys, *key.PublicKey().point()), append(digests, Hash(fmt.Append(nil, i/2)).point)
-	}
-	keys[9], digests[9] = keys[1], digests[1] // the same pair twice in one lane
-	eachArithmetic(t, func(t *testing.T) {
-		for count := 1; count <= pairsAtOnce; count++ {
-			got, want := millerLoops(keys[:count], digests[:count]), blst.Fp12MillerLoopN(digests[:count], keys[:count])
-			if !blst.Fp12FinalVerify(got, want) {
-				t.Errorf("the product of %d pairings differs", count)
-			}
-		}
-	})
-}

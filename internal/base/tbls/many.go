@@ -8,21 +8,21 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
-	"github.com/splitkey/splitkey/internal/base/ifma"
 )
 
-// This file checks many keys at once, each with a message of its own.
+// This file checks many keys at once, each with a message of its own. A pool's log rests on that, and its readers must
+// agree on any processor. So all the arithmetic is blst's: journal/bugs/K22.md.
 
 // pairsAtOnce is the most pairings that share the squarings of one Miller loop. They are fewer if a core would be idle.
-const pairsAtOnce = ifma.Rounds * ifma.Lanes
+const pairsAtOnce = 32
 
 // millerProduct multiplies the Miller loops of some pairs, which it takes in parts. It returns nil if a part has no keys.
 func millerProduct(cores, count int, pairs func(from, to int) ([]blst.P1Affine, []blst.P2Affine)) *blst.Fp12 {
-	size := min(pairsAtOnce, ifma.Lanes*max(1, count/ifma.Lanes/max(1, cores)))
+	size := min(pairsAtOnce, max(8, count/max(1, cores)))
 	parts := make([]*blst.Fp12, (count+size-1)/size)
 	fanout.Over(cores, len(parts), func(part int) {
 		if keys, digests := pairs(part*size, min(count, (part+1)*size)); keys != nil {
-			parts[part] = millerLoops(keys, digests)
+			parts[part] = blst.Fp12MillerLoopN(digests, keys)
 		}
 	})
 	if count == 0 || slices.Contains(parts, nil) {
@@ -41,8 +41,15 @@ func VerifyAggregate(cores int, keys []PublicKey, domain string, messages [][]by
 	if sum == nil || len(keys) != len(messages) {
 		return false
 	}
-	product := millerProduct(cores, len(keys), func(from, to int) ([]blst.P1Affine, []blst.P2Affine) {
-		return pointsOf(keys[from:to]), hashAll(domain, messages[from:to])
+	product := millerProduct(cores, len(keys), func(from, to int) (points []blst.P1Affine, hashed []blst.P2Affine) {
+		for i := from; i < to; i++ {
+			key := keys[i].point()
+			if key == nil {
+				return nil, nil
+			}
+			points, hashed = append(points, *key), append(hashed, HashIn(domain, messages[i]).point)
+		}
+		return points, hashed
 	})
 	return product != nil && blst.Fp12FinalVerify(product, blst.Fp12MillerLoop(sum, generator))
 }
