@@ -82,7 +82,7 @@ func (c *Client) Vouched(ctx context.Context, head Block, by Testimony, clock an
 	if by.Hash == head.Hash {
 		return head, by, nil
 	}
-	block, err := c.Named(ctx, by.Hash)
+	block, err := c.withHash(ctx, by.Hash)
 	return block, by, err
 }
 
@@ -168,23 +168,35 @@ func (c *Client) ProveClaims(ctx context.Context, keys []duty.Address, at Block)
 	return claims, nil
 }
 
-// ProveAncestor returns the block of a number to which a block's parents lead.
+// ProveAncestor returns the block of a number to which a block's parents lead. They must be on the node's present chain.
 func (c *Client) ProveAncestor(ctx context.Context, b Block, number uint64) (_ Block, err error) {
 	for err == nil && b.Number > number {
-		b, err = c.Named(ctx, b.Parent)
+		b, err = c.onChainAt(ctx, b.Number-1, b.Parent)
 	}
 	return b, err
 }
 
-// Named returns the block that has a hash. Its fields are as true as that hash.
-func (c *Client) Named(ctx context.Context, hash duty.Root) (Block, error) {
-	const method = "eth_getBlockByHash"
-	b, err := c.block(ctx, method, hash)
-	switch {
-	case errors.Is(err, errEmpty) || err == nil && b.Hash != hash:
-		return Block{}, c.failed(method, fmt.Errorf("%w: it lacks block %v", ErrNoProof, hash))
-	case err == nil && b.state == duty.Root{}:
-		return Block{}, c.failed(method, errHeader)
+// OnChain returns the block that has a hash, if it is on the node's present chain. Its fields are as true as that hash.
+func (c *Client) OnChain(ctx context.Context, hash duty.Root) (Block, error) {
+	b, err := c.withHash(ctx, hash)
+	if err != nil {
+		return Block{}, err
+	}
+	return c.onChainAt(ctx, b.Number, hash)
+}
+
+func (c *Client) onChainAt(ctx context.Context, number uint64, hash duty.Root) (Block, error) {
+	b, err := c.BlockAt(ctx, number)
+	if err == nil && (b.Hash != hash || b.state == duty.Root{}) {
+		return Block{}, c.failed("eth_getBlockByNumber", fmt.Errorf("%w: its block %d is not the chain's", ErrNoProof, number))
+	}
+	return b, err
+}
+
+func (c *Client) withHash(ctx context.Context, hash duty.Root) (Block, error) {
+	b, err := c.block(ctx, "eth_getBlockByHash", hash)
+	if errors.Is(err, errEmpty) || err == nil && b.Hash != hash {
+		err = c.failed("eth_getBlockByHash", fmt.Errorf("%w: it lacks block %v", ErrNoProof, hash))
 	}
 	return b, err
 }

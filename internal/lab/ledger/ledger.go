@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"math/big"
 	"slices"
 	"sync"
@@ -203,10 +204,19 @@ func (l *Ledger) SetFunds(account duty.Address, wei *big.Int) {
 }
 
 // SetClaim gives a claim key a claim in every block, as if that were from before genesis.
+// Proofs must show it, so each block gets another hash. Call it before any fault that makes a branch.
 func (l *Ledger) SetClaim(key duty.Address, claim anchor.Claim) {
 	defer l.enter()()
-	for _, b := range l.byHash {
-		b.state.claims[key] = claim
+	blocks := slices.SortedFunc(maps.Values(l.byHash), func(a, b *block) int { return cmp.Compare(a.number, b.number) })
+	for _, b := range blocks {
+		b.state.claims[key], b.state.tries = claim, nil
+	}
+	renamed := map[duty.Root]duty.Root{}
+	clear(l.byHash)
+	for _, b := range blocks {
+		b.parent = renamed[b.parent]
+		hash := new(b.header()).Hash()
+		renamed[b.hash], b.hash, l.byHash[hash] = hash, hash, b
 	}
 }
 

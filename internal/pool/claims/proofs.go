@@ -83,7 +83,7 @@ func (p prover) vouched(ctx context.Context, head execution.Block) (execution.Bl
 	}
 	clock := anchor.NewClock(p.spec())
 	if by.Hash != head.Hash && by.Slot > clock.Slot(head.Time)+mostLag { // an old block has true claims, and lacks the later ones
-		return p.node.Named(ctx, by.Hash)
+		return p.node.OnChain(ctx, by.Hash)
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.patience())
 	defer cancel()
@@ -104,7 +104,7 @@ func (p prover) final(ctx context.Context) (execution.Block, error) {
 			failure = fmt.Errorf("%w: %w", failure, err)
 			continue
 		}
-		return p.node.Named(ctx, payload.Hash)
+		return p.node.OnChain(ctx, payload.Hash)
 	}
 	return execution.Block{}, failure
 }
