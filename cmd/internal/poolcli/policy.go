@@ -112,7 +112,7 @@ func policyCommand(o *poolOptions) *cobra.Command {
 		Use:   "policy [0xKEY...]",
 		Short: "Show or change the fee recipient, graffiti, builders, least bid, gas limit and timing",
 		Long: `Change what the flags name, also in each policy that is due later. The rest keeps its schedule.
-Every member changes over at the start of the same epoch.
+Every member changes over at the start of the same epoch, or else once the change is final. The command names the first sure epoch.
 With public keys, give those validators a fee recipient or graffiti of their own. They keep the one that is not named.
 --clear has one of the two follow the pool again, and --follow-pool all of their settings. With no flag, show the policy.
 
@@ -167,25 +167,26 @@ A key in a URL that no active builder has is left out, with a warning.`,
 		}
 		o.onlyReads = !changes
 		return o.withPool(cmd, func(ctx context.Context, p openPool) (err error) {
+			var first duty.Epoch
 			switch {
 			case !changes:
 				err = p.ReadLog(ctx)
 			case len(keys) > 0:
-				_, err = p.ChangeOwnPolicy(ctx, keys, duty.Epoch(*from), func(own *manifest.OwnPolicy) {
+				first, err = p.ChangeOwnPolicy(ctx, keys, duty.Epoch(*from), func(own *manifest.OwnPolicy) {
 					changeOwnPolicy(cmd, own, given, *cleared)
 					if *followPool {
 						*own = manifest.OwnPolicy{}
 					}
 				})
 			default:
-				_, err = p.SetPolicy(ctx, duty.Epoch(*from), func(policy *manifest.Policy) {
+				first, err = p.SetPolicy(ctx, duty.Epoch(*from), func(policy *manifest.Policy) {
 					changePolicy(cmd, policy, given)
 				})
 			}
 			if err != nil {
 				return err
 			}
-			return errors.Join(p.sayPolicies(ctx, keys), p.sayOwedPolicies())
+			return errors.Join(p.sayPolicies(ctx, keys, first), p.sayOwedPolicies())
 		})
 	}
 	cli.Returns[policyResult](cmd)
@@ -201,8 +202,34 @@ func (p openPool) sayOwedPolicies() error {
 	return err
 }
 
+// surelyFrom returns the first epoch whose blocks all follow a change that the log has from some epoch, and warns if that
+// is a later one. Members follow a change only once it is final, and under Gloas they name a block's recipient an epoch ahead.
+func (p openPool) surelyFrom(ctx context.Context, first duty.Epoch) duty.Epoch {
+	clock := p.State().Chain()
+	if first == 0 || clock == nil || !p.HasSent() {
+		return first
+	}
+	learnt, _ := clock.SlotAt(time.Now())
+	sure := clock.EpochOf(learnt+1) + 1
+	if first > sure {
+		return first
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.Timeout)
+	defer cancel()
+	if chain, err := p.Chain(ctx); err != nil || chain.RulesIn(sure).Has(duty.KindProposerPreferences) {
+		sure++
+	}
+	if first < sure {
+		cli.Say(p.cmd, "WARNING: the log has this change from epoch %d, but it became final only in epoch %d. "+
+			"Blocks before epoch %d may still follow the former policy, and pay its fee recipient.", first, clock.EpochOf(learnt), sure)
+	}
+	return sure
+}
+
 // sayPolicies prints the policy in force, and each that is due, of some validators or else of the pool.
-func (p openPool) sayPolicies(ctx context.Context, keys []tbls.PublicKey) error {
+// first is the epoch from which the log has this command's change, if any.
+func (p openPool) sayPolicies(ctx context.Context, keys []tbls.PublicKey, first duty.Epoch) error {
+	sure := p.surelyFrom(ctx, first)
 	var now duty.Epoch // if the chain's genesis is not known, all policies are printed
 	if chain := p.State().Chain(); chain != nil {
 		slot, _ := chain.SlotAt(time.Now())
@@ -213,6 +240,9 @@ func (p openPool) sayPolicies(ctx context.Context, keys []tbls.PublicKey) error 
 	defer func() { p.warnOfBuilderKeys(ctx, builderKeys) }()
 	due := func(changes []mandate.PoolPolicy, isSaid bool) (all []duePolicy) {
 		for _, change := range coordinator.PoliciesFrom(changes, now) {
+			if change.From >= first {
+				change.From = max(change.From, sure)
+			}
 			if isSaid {
 				cli.Say(p.cmd, "From epoch %d: %s", change.From, describePolicy(change.Policy))
 				builderKeys = append(builderKeys, change.Policy.Builders.Keys()...)

@@ -244,8 +244,8 @@ func (p openPool) applySettings(ctx context.Context, result *differenceResult, f
 	if err != nil {
 		return err
 	}
-	if result.Applied, result.Epoch = true, first; first != 0 {
-		cli.Say(p.cmd, "The new policies hold from epoch %d.", first)
+	if result.Applied, result.Epoch = true, p.surelyFrom(ctx, first); first != 0 {
+		cli.Say(p.cmd, "The new policies hold from epoch %d.", result.Epoch)
 	}
 	return nil
 }
