@@ -127,15 +127,16 @@ func (g *groundwork) notePromise(m duty.Message) {
 	}
 }
 
-// forgottenPromise returns whom a proposal's first preferences may pay, if we began too late to have signed those: the
-// recipient of the policy before. It is zero if we remember them.
+// forgottenPromise returns whom a proposal's first preferences may pay, if they were due both before our start and before
+// we had its policy: the recipient of the policy before. Otherwise it is zero.
 func (g *groundwork) forgottenPromise(d duty.Duty) duty.Address {
 	v, chain := g.roster.validatorOf(d), g.cfg.Chain
-	from := v.PolicyAt(chain.EpochOf(d.Slot)).From
-	if from == 0 || d.Slot > g.since+chain.PreparationLeads()[0] || !chain.RulesAt(d.Slot).Has(duty.KindProposerPreferences) {
+	change := v.PolicyAt(chain.EpochOf(d.Slot))
+	wereDue := v.Late != nil && change.From >= v.Late.From && d.Slot <= min(g.since, v.Late.LearntIn)+chain.PreparationLeads()[0]
+	if !wereDue || !chain.RulesAt(d.Slot).Has(duty.KindProposerPreferences) {
 		return duty.Address{}
 	}
-	return v.PolicyAt(from - 1).Policy.FeeRecipient
+	return v.PolicyAt(change.From - 1).Policy.FeeRecipient
 }
 
 // keepAuth also has the auth submitted, with what the pool lets that builder pay outside the chain.

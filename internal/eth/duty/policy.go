@@ -35,6 +35,12 @@ type PolicyChange struct {
 	Policy Policy `codec:"2,policy"`     // the validator's whole policy
 }
 
+// LatePolicies says which changes of policy have reached a running operator when preferences were due for them already.
+type LatePolicies struct {
+	From     Epoch `codec:"1,from_epoch"`     // the earliest that begins
+	LearntIn Slot  `codec:"2,learnt_in_slot"` // when the last came
+}
+
 // PolicyAt returns the last of some changes that has come into force by an epoch. The changes are in order.
 func PolicyAt(changes []PolicyChange, epoch Epoch) (_ PolicyChange, found bool) {
 	for _, change := range slices.Backward(changes) {

@@ -49,6 +49,28 @@ func policiesOf(log *poolstate.State, validatorID manifest.Digest, now Present, 
 	return policies
 }
 
+// noteLate notes each new policy for which preferences were due already. Those may name the former fee recipient.
+func (c *Contents) noteLate(log Log, policies, kept []duty.PolicyChange) {
+	chain, mark := log.Final.Chain(), c.Pools[log.Final.Pool]
+	if chain == nil || log.WatchedIn == 0 {
+		return
+	}
+	lead := chain.PreparationLeads()[0]
+	for _, change := range policies[1:] {
+		if change.From > chain.EpochOf(log.WatchedIn+lead) || slices.Contains(kept, change) {
+			continue
+		}
+		late := duty.LatePolicies{From: change.From, LearntIn: log.WatchedIn}
+		if mark.Late != nil && mark.Late.LearntIn+lead >= log.WatchedIn {
+			late.From = min(late.From, mark.Late.From)
+		}
+		if mark.Late == nil || *mark.Late != late {
+			mark.Late = &late
+			c.Pools[log.Final.Pool] = mark
+		}
+	}
+}
+
 // NeedsPresent reports whether a validator may have more policies than we keep. Only then does the present epoch count.
 func NeedsPresent(log *poolstate.State, validatorID manifest.Digest) bool {
 	return log.PolicyChangesAtMost(validatorID) > mostPolicies

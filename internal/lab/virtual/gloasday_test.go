@@ -96,6 +96,63 @@ func TestTwoRestartsAfterALatePolicyCostNoBlock(t *testing.T) {
 	}
 }
 
+// The nodes lack the preferences, and their default is the former address. No preference for these slots has named that.
+func TestRestartsAfterATimelyPolicyPayNoFormerRecipient(t *testing.T) {
+	t.Parallel()
+	for name, away := range map[string][2]float64{
+		"in its first epoch": {24.6, 24.7}, "long after": {37.6, 37.7}, "away while it became final": {4.6, 37.7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var dir string
+			var first duty.Slot
+			after := duty.Address{0xfe, 0xe5}
+			options := virtual.Options{
+				Scenario: "{slots: 52, slots_per_epoch: 4, validators: 4, proposal_share: 1, block_kb: 4, gloas_epoch: 0}",
+				Allow:    append([]audit.Rule{audit.WrongBlock, audit.LostFees}, mayMissDuties...),
+			}
+			virtual.Run(t, options, func(n *virtual.Network) {
+				n.RunTo(1)
+				dir, first = n.Dir, n.Slot(24)
+				for _, o := range n.Operators() {
+					o.Nodes[0].Use(virtual.On("/proposer_preferences", func(http.ResponseWriter, *http.Request, http.Handler) {}))
+				}
+				together(func() {
+					n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+						_, err := p.SetPolicy(ctx, n.Chain.EpochOf(first), func(policy *manifest.Policy) { policy.FeeRecipient = after })
+						return nil, err
+					})
+				}, func() {
+					n.RunTo(away[0])
+					for _, o := range n.Operators(1, 2, 3) {
+						o.Kill()
+					}
+					n.RunTo(away[1])
+					for _, o := range n.Operators(1, 2, 3) {
+						o.Start()
+					}
+				})
+			})
+			paid := map[duty.Root]duty.Address{}
+			for _, block := range must(record.Blocks.Load(dir)) {
+				paid[block.Root] = block.FeeRecipient
+			}
+			landed := 0
+			for _, s := range must(record.Submissions.Load(dir)) {
+				header, isBlock := s.Message.(duty.Header)
+				if isBlock && header.Slot < first {
+					landed++
+				} else if isBlock && paid[header.Root()] != after {
+					t.Errorf("the block of slot %d pays %v", header.Slot, paid[header.Root()])
+				}
+			}
+			if landed == 0 {
+				t.Error("the nodes' default was never the pool's recipient")
+			}
+		})
+	}
+}
+
 func gloasDay(keys string) string {
 	return "{slots_per_epoch: 8, validators: 8, ethereum_times: true, own_blocks: true, block_kb: 4, " + keys + "}"
 }

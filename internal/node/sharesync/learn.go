@@ -1,6 +1,7 @@
 package sharesync
 
 import (
+	"errors"
 	"weak"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -79,6 +80,7 @@ func (y *Syncer) logOf(pool manifest.Digest) sharedb.Log {
 type followed struct {
 	basis        basis
 	needsPresent bool // the log has more policies than the vault keeps
+	hadRead      bool // this process had read the chain by then
 	lacking      int
 	behind       []tbls.PublicKey
 }
@@ -110,20 +112,27 @@ func (y *Syncer) awaitsPresent() bool {
 }
 
 // followLogs brings into force what has changed in the pools' logs, and counts the shares that we lack.
-func (y *Syncer) followLogs() (err error) {
+// One pool's failure holds up no other.
+func (y *Syncer) followLogs() (failures error) {
 	all := map[manifest.Digest]followed{}
 	lacking := 0
 	y.behind = nil
 	for _, pool := range y.Logs.Pools() {
+		_, hasRead := y.Logs.HeadEpoch(pool) // before the log, which is then at least as far
 		log, last := y.logOf(pool), y.followed[pool]
 		if log.Final == nil {
 			continue
 		}
+		if chain := y.Host.Chain(); last.hadRead && chain != nil {
+			log.WatchedIn, _ = chain.SlotAt(y.Host.Now())
+		}
 		if y.basisOf(log, last.needsPresent) != last.basis {
-			if last, err = y.follow(log); err != nil {
-				return err
+			look, err := y.follow(log)
+			if failures = errors.Join(failures, err); err == nil {
+				last = look
 			}
 		}
+		last.hadRead = hasRead || y.followed[pool].hadRead
 		all[pool] = last
 		lacking += last.lacking
 		y.behind = append(y.behind, last.behind...)
@@ -133,7 +142,7 @@ func (y *Syncer) followLogs() (err error) {
 		y.Log.Warn("a pool's log gives us seats for which we have no share, as after a restore from an old backup: "+
 			"ask the pool to refresh those validators", "count", lacking)
 	}
-	return nil
+	return failures
 }
 
 func (y *Syncer) follow(log sharedb.Log) (followed, error) {
