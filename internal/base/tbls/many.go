@@ -11,7 +11,7 @@ import (
 )
 
 // This file checks many keys at once, each with a message of its own. A pool's log rests on that, and its readers must
-// agree on any processor. So all the arithmetic is blst's: journal/bugs/K22.md.
+// agree on any processor. So all the arithmetic is blst's: journal/bugs/S3106.md.
 
 // pairsAtOnce is the most pairings that share the squarings of one Miller loop. They are fewer if a core would be idle.
 const pairsAtOnce = 32
