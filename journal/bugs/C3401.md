@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAHandoverEndsBesideOneFault`, and the control `nobodyFollows` in `model/waiting`.
+**Test.** `TestAHandoverEndsBesideOneFault`, with calls that are reset, and the control `nobodyFollows` in `model/waiting`.

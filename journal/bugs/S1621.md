@@ -1,6 +1,6 @@
 # S1621: members on v0.3.0 pass an import that another member has seen live
 
-**Status.** Fixed: by the rule below, and then by [the gates](../decisions/pool-gates.md).
+**Status.** Fixed: by the rule below, by [the gates](../decisions/pool-gates.md), and then by a review of old passes. Case: upgrade-erases-a-sighting.
 
 **Found by.** The author of the fix for [S1620](S1620.md), as what that fix leaves.
 
@@ -27,8 +27,12 @@ An operator's greeting says that its checks are firm. `pool import` refuses a fi
 
 **What is left.** A member can upgrade after that deal, so the deleted test's case can still arise. An outside tester ran it on real processes (retirement/import-that-v030-has-passed): one upgraded member saw the keys live, three on v0.3.0 passed them in a pause, and 2 of 2 signed, also after all had upgraded. The pool's status said that all was well. With those three on v0.3.1, none signed. So the bug is gone only because v0.3.0 is no longer supported beside this release.
 
-**Can this release cure that?** Read again, and not run. It can still slash, if the owner's old client resumes and three members ran v0.3.0 through the check. The first signatures are then made with no code of this release.
-After their upgrade, the fourth member's sighting would have to stop the key. But a member that was down during a check, and then sees its own committee vote, has the same sighting, and a liar can claim one. So that rule would let any one member stop each key that an earlier release has passed, and nothing was changed.
+**A wrong guess.** We held that no release could cure that, since a liar can claim a sighting, and a late member has the same one. An outside tester (a model) showed that the vote lay in the validator's first two active epochs, in which no release can have signed. The witness had even lost its sighting: it had stored the committee's first epoch without the late activation, so three verdicts overruled it.
+
+**The review.** The witness now stores the later epoch. A member whose pass is of an earlier release, and who hears of a sighting, reads the rewards of the check's first two epochs itself. With a vote there it takes its pass back, for good. The report only makes it look, so a liar stops nothing: `model/latecheck`.
+That costs a liar's victim three requests for each import and start, or in each epoch while its node has no such states. `TestAPassOfAnEarlierReleaseIsTakenBackOnlyForAVoteInTheOpening` shows it.
+
+**What the review cannot do.** The three sign until they have upgraded and heard the witness. They sign on if no node of theirs has the old states, or if the only vote came after those two epochs. The witness's status then still names the key, unless three verdicts have overruled it.
 
 **Cost.** Two optional fields in a verdict, and one each in the vault and the greeting. A first import waits until all but f members have upgraded. The automatic choice of members does not avoid those on v0.3.0. A dead member can stop a key that v0.3.0 has passed: [C1882](C1882.md).
 

@@ -117,6 +117,14 @@ func checkOf(cert Backed) DoppelgangerCheck {
 	return DoppelgangerCheck{DoppelgangerChecking, first, first + DoppelgangerEpochs}
 }
 
+// EarliestCheck returns the check with which an import of the lane began, given its switch's first epoch. Its OwnFrom holds
+// for every release: v0.3.0 passed a later import as soon as any certificate of it allowed.
+func (s *CertifiedShare) EarliestCheck(firstEpoch duty.Epoch) DoppelgangerCheck {
+	check := checkOf(Backed{Certificate: &s.Certificate, Logged: &poolstate.Generation{FirstEpoch: firstEpoch}})
+	check.OwnFrom = min(check.OwnFrom, max(firstEpoch, s.History.Target)+1+DoppelgangerEpochs)
+	return check
+}
+
 // Current returns the newest sharing but for a stop. Only its doppelganger check runs: an import ends the checks of the
 // sharings before it for good, and a stop ends none.
 func (v ValidatorShares) Current() *CertifiedShare {

@@ -5,7 +5,10 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -220,12 +223,29 @@ func cannotDial(from, to uint32) func(*virtual.Network) {
 	}
 }
 
+// resetFirstCalls ends the first call that operators 3 and 4 make to each of 1 and 2 after slot 8, as a worker does that is killed.
+func resetFirstCalls(n *virtual.Network) {
+	for _, o := range n.Operators(3, 4) {
+		var wasReset sync.Map
+		o.Seams = func(seams *operator.Seams) {
+			seams.Call = func(_ context.Context, conn net.Conn, other cluster.OperatorID) net.Conn {
+				if isOurs := !strings.HasSuffix(conn.LocalAddr().String(), fmt.Sprint(":", 9000+o.ID)); isOurs && other <= 2 && n.Now() > 8 {
+					if _, again := wasReset.LoadOrStore(other, true); !again {
+						_ = conn.Close()
+					}
+				}
+				return conn
+			}
+		}
+	}
+}
+
 // Each of these has stopped a key with no end.
 func TestAHandoverEndsBesideOneFault(t *testing.T) {
 	t.Parallel()
 	bls, izar := keyChange{"move", 4, false}.options(90), keyChange{"move", 4, true}.options(90)
-	behindFirewall := bls
-	behindFirewall.Before = cannotDial(1, 2)
+	behindFirewall, resetting := bls, bls
+	behindFirewall.Before, resetting.Before = cannotDial(1, 2), resetFirstCalls
 	for name, c := range map[string]struct {
 		options virtual.Options
 		harm    func(n *virtual.Network, first duty.Epoch) (faulty uint32)
@@ -248,15 +268,7 @@ func TestAHandoverEndsBesideOneFault(t *testing.T) {
 			n.Ledger.SetFault(4, ledger.Fault{StuckAt: n.Slot(int(n.Now()))})
 			return 1
 		}},
-		"two members load their logs slowly": {bls, func(n *virtual.Network, first duty.Epoch) uint32 {
-			runInto(n, first-1, -0.1)
-			killAll(n, 1, 2)
-			for _, o := range n.Operators(1, 2) {
-				o.Seams = func(seams *operator.Seams) { seams.Load = func() { time.Sleep(9 * time.Second) } }
-				o.Start()
-			}
-			return 1
-		}},
+		"calls are reset as it is due": {resetting, func(*virtual.Network, duty.Epoch) uint32 { return 1 }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

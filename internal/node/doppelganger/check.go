@@ -13,7 +13,9 @@
 //     chain's rewards, and waits if no node has those.
 //   - A member that missed any epoch passes the key by itself only if the rewards show that epoch as quiet, and no other
 //     member says that the key was live then.
-//   - A member that has seen a vote which may be its committee's own passes the key only once 2f+1 others have.
+//   - A vote that may be the committee's own is no sighting if the member has the verdicts that would end its check, or gets
+//     them within five slots. Once it has reported such a vote, it passes the key only after 2f+1 others have.
+//   - A pass of an earlier release is taken back if a member reports a sighting, and the chain has a vote in the first two epochs.
 //   - A member that has missed the check takes the word of f+1 others, or of 2f+1 where an earlier release has passed the key.
 //     Such a pass counts in full once its member has upgraded, and has heard that 2f others have passed too.
 //   - The member then signs no lower source than they do, but that bound is at most the fourth epoch before the present.
@@ -91,18 +93,50 @@ type observation struct {
 	later      duty.Epoch // the first epoch after the opening that we do not know as quiet
 	votedLater bool       // the chain has a vote of that epoch
 	warned     bool       // we have said why the check cannot pass
+	ownFrom    duty.Epoch // the check's OwnFrom, or later if the validator's duties began late
+	doubted    duty.Epoch // of a vote since our start that may be our committee's
+	doubtedAt  time.Time  // when we saw that vote, or zero
 }
 
 // mayBeOurOwn reports whether a vote may be our own committee's, from before we began to observe. That happens if the
 // members are back from backups that were made during the check. A real doppelganger shows again in the next epoch.
 // No vote from after our start is such a one, however late the check begins.
 func (o observation) mayBeOurOwn(liveIn duty.Epoch) bool {
-	return liveIn == o.began && liveIn >= o.check.OwnFrom && liveIn <= o.startedIn
+	return liveIn == o.began && liveIn >= o.ownFrom && liveIn <= o.startedIn
 }
 
 // liveIn returns the verdict on a key that has run elsewhere in an epoch.
 func (o observation) liveIn(epoch duty.Epoch) sharedb.DoppelgangerCheck {
-	return sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: epoch, OwnFrom: o.check.OwnFrom}
+	return sharedb.DoppelgangerCheck{State: sharedb.DoppelgangerDetected, Epoch: epoch, OwnFrom: o.ownFrom}
+}
+
+// sight notes a vote, and reports whether it is a sighting at once. Otherwise the other members may yet explain it, and
+// only their verdicts can pass the key.
+func (c *Checker) sight(key tbls.PublicKey, epoch duty.Epoch) bool {
+	seen := c.observations[key]
+	if epoch < seen.ownFrom || c.Peers == nil {
+		return true
+	}
+	if seen.doubtedAt.IsZero() {
+		seen.doubted, seen.doubtedAt = epoch, time.Now()
+		c.observations[key] = seen
+	}
+	return false
+}
+
+// settleDoubts takes each vote for a sighting that the other members have not explained in time.
+func (c *Checker) settleDoubts(ctx context.Context) error {
+	const slotsForVerdicts = 5 // we ask for them in every fourth
+	verdicts, contents := map[tbls.PublicKey]sharedb.DoppelgangerCheck{}, c.ShareDB.Contents()
+	for key, seen := range c.observations {
+		if seen.doubtedAt.IsZero() || time.Since(seen.doubtedAt) < slotsForVerdicts*c.Chain.SlotLength {
+			continue
+		}
+		if v, known := contents.Validators.Find(key); known && !c.Peers.havePassed(v.Current()) {
+			verdicts[key] = seen.liveIn(seen.doubted)
+		}
+	}
+	return c.conclude(ctx, verdicts)
 }
 
 // quietIn counts one more quiet epoch. If we did not observe the epoch before, the count starts again.
@@ -153,7 +187,7 @@ func (c *Checker) Poll(ctx context.Context, startedIn, now duty.Epoch) error {
 		observations[key] = seen
 	}
 	c.observations = observations
-	err := errors.Join(c.begin(ctx, inactive), c.readOpenings(ctx), c.observe(ctx))
+	err := errors.Join(c.begin(ctx, inactive), c.readOpenings(ctx), c.observe(ctx), c.settleDoubts(ctx))
 	c.Gaps.note(c.observations)
 	return err
 }
@@ -174,7 +208,8 @@ func (c *Checker) begin(ctx context.Context, keys []tbls.PublicKey) error {
 		if found[key].Status.Active() {
 			first := max(c.epoch, seen.check.Epoch)
 			seen.active, seen.began, seen.from, seen.until = true, first, first, first
-			seen.opening = openingOf(seen.check, max(min(found[key].Activation, c.epoch), seen.idleUntil))
+			active := max(min(found[key].Activation, c.epoch), seen.idleUntil)
+			seen.opening, seen.ownFrom = openingOf(seen.check, active), firstOwnVote(seen.check, active)
 			seen.later = max(seen.opening.from, seen.opening.until)
 			seen.startedIn, seen.sinceStart = c.startedIn, span{max(seen.later, c.startedIn+1), first}
 		} else {
@@ -238,11 +273,11 @@ func (c *Checker) count(key tbls.PublicKey, epoch duty.Epoch, isLive bool) (_ sh
 	case isLive && seen.mayBeOurOwn(epoch):
 		seen.from, seen.until = epoch+1, epoch+1
 	case isLive:
-		return seen.liveIn(epoch), true
+		return seen.liveIn(epoch), c.sight(key, epoch)
 	default:
 		seen = seen.quietIn(epoch)
 	}
-	if v, known := c.ShareDB.Contents().Validators.Find(key); known && seen.isLongQuiet() {
+	if v, known := c.ShareDB.Contents().Validators.Find(key); known && seen.isLongQuiet() && seen.doubtedAt.IsZero() {
 		err := cmp.Or(c.MayPass.check(v.Current()), seen.checkAgainst(c.Peers.of(v.Current())), seen.checkOpening(), seen.checkLater())
 		reached = err == nil
 		if err != nil && !seen.warned {
@@ -314,10 +349,14 @@ func (c *Checker) save(verdicts map[tbls.PublicKey]sharedb.DoppelgangerCheck) er
 		if verdict.Passed() {
 			c.Log.Info("an imported key has passed its doppelganger check, and may sign", "key", key)
 		} else {
-			c.Log.Error("DOPPELGANGER DETECTED: an imported key is signing elsewhere, so we will not sign with it: "+
-				"stop its old client, and have the pool import it again",
-				"key", key, "epoch", verdict.Epoch)
+			logDetection(c.Log, key, verdict)
 		}
 	}
 	return nil
+}
+
+func logDetection(log *slog.Logger, key tbls.PublicKey, check sharedb.DoppelgangerCheck) {
+	log.Error("DOPPELGANGER DETECTED: an imported key is signing elsewhere, so we will not sign with it: "+
+		"stop its old client, and have the pool import it again",
+		"key", key, "epoch", check.Epoch)
 }

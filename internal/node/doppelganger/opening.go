@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 )
@@ -19,7 +20,8 @@ import (
 // If nobody has watched the opening, a member can refuse the key later. But a later vote on the chain may also be our own
 // committee's, from before a restore. Nobody's denial of a sighting could tell which, since a witness can be restored too.
 // So those epochs must be quiet as well, and with a vote in one only the other members' verdicts pass the key.
-// A vote from after our start is from before no restore of ours, and so is a sighting. Only 2f+1 verdicts overrule that.
+// A vote from after our start is from before no restore of ours, and so is a sighting, unless the others have passed the key
+// meanwhile. Only 2f+1 verdicts overrule a sighting.
 
 // span is the epochs from one up to, but not including, another.
 type span struct{ from, until duty.Epoch }
@@ -38,9 +40,17 @@ func (s span) without(other span) span {
 // It has none in which our own committee can have voted.
 func openingOf(check sharedb.DoppelgangerCheck, active duty.Epoch) span {
 	from := max(check.Epoch, active)
-	ownFrom := max(check.OwnFrom, active+sharedb.DoppelgangerEpochs)
+	ownFrom := firstOwnVote(check, active)
 	return span{from, min(from+sharedb.DoppelgangerEpochs, ownFrom)}
 }
+
+// firstOwnVote returns the first epoch in which our own committee can have voted. No member counts a quiet epoch with no duties.
+func firstOwnVote(check sharedb.DoppelgangerCheck, active duty.Epoch) duty.Epoch {
+	return max(check.OwnFrom, active+sharedb.DoppelgangerEpochs)
+}
+
+// showsNoVote needs both penalties, since without finality a vote earns zero.
+func showsNoVote(reward beacon.Reward) bool { return reward.Source < 0 && reward.Target < 0 }
 
 // unread returns the next epochs in which a vote would be a sighting.
 func (o observation) unread() span {
@@ -81,6 +91,9 @@ func (o observation) hasGap() bool {
 
 // nextToRead returns the first epoch of which only the chain can tell us.
 func (o observation) nextToRead() (_ duty.Epoch, exists bool) {
+	if o.opening.isEmpty() && !o.doubtedAt.IsZero() {
+		return 0, false
+	}
 	if unread := o.unread(); !unread.isEmpty() {
 		return unread.from, true
 	}
@@ -112,7 +125,7 @@ func (c *Checker) readOpenings(ctx context.Context) error {
 			key, asked := missed[epoch][reward.Index]
 			switch seen := c.observations[key]; {
 			case !asked:
-			case reward.Source < 0 && reward.Target < 0: // without finality a vote earns zero
+			case showsNoVote(reward):
 				quiet := span{epoch, epoch + 1}
 				seen.opening, seen.sinceStart = seen.opening.without(quiet), seen.sinceStart.without(quiet)
 				seen.later = span{from: seen.later}.without(quiet).from
@@ -120,7 +133,7 @@ func (c *Checker) readOpenings(ctx context.Context) error {
 			case seen.opening.isEmpty() && epoch <= seen.startedIn:
 				seen.votedLater = true
 				c.observations[key] = seen
-			default:
+			case c.sight(key, epoch):
 				verdicts[key] = seen.liveIn(epoch)
 			}
 		}

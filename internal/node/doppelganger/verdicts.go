@@ -29,13 +29,19 @@ func (w Verdict) canSecond(c *sharedb.Contents) bool {
 	return known && v.Current().AwaitsSeconding() && w.isOn(v.Current())
 }
 
-func (w Verdict) isOn(imported *sharedb.CertifiedShare) bool {
-	return w.On != manifest.ImportName{} && w.On == imported.CheckName()
+// canBeTakenBack reports whether the verdict is on our current import, and an earlier release has passed that here.
+// An import of the witnesses' log was judged at its pool's migration.
+func (w Verdict) canBeTakenBack(c *sharedb.Contents) bool {
+	v, known := c.Validators.Find(w.Key)
+	if !known || !w.isOn(v.Current()) {
+		return false
+	}
+	s := v.Current()
+	return s.Share != nil && s.Doppelganger.Passed() && !s.FirmPass && !s.OfOldLog
 }
 
-// countsFrom reports whether the verdict is awaited, and an operator is a member of its import.
-func (w Verdict) countsFrom(c *sharedb.Contents, from manifest.Key) bool {
-	return w.isAwaited(c) && w.hasMember(c, from)
+func (w Verdict) isOn(imported *sharedb.CertifiedShare) bool {
+	return w.On != manifest.ImportName{} && w.On == imported.CheckName()
 }
 
 func (w Verdict) hasMember(c *sharedb.Contents, operator manifest.Key) bool {
@@ -59,6 +65,7 @@ const UnknownSource duty.Epoch = math.MaxUint64
 type Verdicts struct {
 	ShareDB ShareDB
 	MayPass Gate
+	Peers   *Sightings // is told of the verdicts that would end a check
 	Present func() sharedb.Present
 	// Patience is how long the verdicts of all linked members take to come.
 	Patience func() time.Duration
@@ -117,7 +124,12 @@ func (t *Verdicts) Save() error {
 			if len(members) >= 2*imported.Members.F() {
 				seconded = append(seconded, w)
 			}
-		} else if least, enough := weigh(members, imported, t.Present().Epoch, time.Since(t.firstAt[w]) >= t.Patience()); enough {
+			continue
+		}
+		if _, enough := weigh(members, imported, 0, true); enough {
+			t.Peers.notePassed(w)
+		}
+		if least, enough := weigh(members, imported, t.Present().Epoch, time.Since(t.firstAt[w]) >= t.Patience()); enough {
 			delete(t.givenBy, w) // if it does not pass now, we ask the members again
 			if t.MayPass.check(imported) == nil {
 				leastSources[w] = least

@@ -54,6 +54,8 @@ func (o *operator) onChain(chain *duty.Chain) error {
 		LookedUp: func(worked bool) { o.lookUpFails.Store(!worked) },
 	}
 	o.platform.Go(driver.Forever, func(ctx context.Context) { follower.Run(ctx, o.upkeep) }, nil)
+	reviewer := &doppelganger.Reviewer{Env: o.keyManager.Env, Node: o.node, Peers: checks.Peers}
+	o.platform.Go(driver.Forever, reviewer.Run, nil)
 	withdrawals := &sharesync.WithdrawalFollower{
 		ShareDB:   o.shareDB,
 		Withdrawn: o.node.Withdrawn,

@@ -23,7 +23,9 @@ func TestTheOpeningOfAQueuedValidatorBeginsWithItsDuties(t *testing.T) {
 		r.restart()
 		r.registry[key] = beacon.ValidatorState{Index: 77, Status: "active_ongoing", Activation: 12}
 		if r.liveIn[epoch], r.slot = true, 200; epoch == 13 {
-			r.verdictIn(201, detectedIn(13))
+			seen := detectedIn(13)
+			seen.OwnFrom = 14 // so no verdicts overrule it
+			r.verdictIn(201, seen)
 		} else {
 			r.noVerdictUntil(260) // that vote may be our own committee's
 		}

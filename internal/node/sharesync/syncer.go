@@ -54,7 +54,7 @@ type Syncer struct {
 
 // New returns a Syncer. It handles no frame from a peer until Run is called.
 func New(env keyenv.Env) *Syncer {
-	return &Syncer{
+	y := &Syncer{
 		Env:       env,
 		self:      env.ShareDB.Contents().Record,
 		stale:     make(chan struct{}, 1),
@@ -65,6 +65,8 @@ func New(env keyenv.Env) *Syncer {
 		summaries: summaries{theirs: map[cluster.OperatorID]manifest.Digest{}, sentAt: map[cluster.OperatorID]time.Time{}},
 		verdicts:  doppelganger.Verdicts{ShareDB: env.ShareDB, MayPass: doppelganger.ByLogs(env), Present: env.Present, Patience: env.SyncInterval},
 	}
+	y.verdicts.Peers = &y.Sightings
+	return y
 }
 
 // LogsChanged says that a pool's log, or the list of pools, may have changed. It never blocks.
