@@ -99,7 +99,7 @@ restarts: build swtpm ## spell.yaml and edge.yaml with kills of machines, of wor
 	bench/restarts.sh scenarios/spell.yaml runs/spell --keys dealer
 	bench/restarts.sh scenarios/edge.yaml runs/edge --keys dealer
 
-old-disks: ## each small scenario with a lost disk or bait, with and without keepers and TPMs, in virtual time
+old-disks: ## each small scenario with a lost disk or bait, with and without keepers and TPMs, and more drawn failovers, in virtual time
 	@$(long)
 
 large-old-disks: ## the same for those of up to 4,000 validators

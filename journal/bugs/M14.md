@@ -6,7 +6,7 @@
 
 - With no TPM: a reboot, a power cut, a stop of the service, a new container, a kill or a pause of the keeper, a step of the clock, and the first start after a node's clock has jumped or had a veto.
 - With a TPM: a power cut, a kill or a pause of both processes, or a step of the clock, if the member's last plan was written while the chain finalised. That costs one epoch, and locks out if finality stops just then.
-- An [absence of the worker](../decisions/absence.md) over an epoch's start that began over two seconds before it, unless a TPM has a stamp.
+- An [absence of the worker](../decisions/absence.md) over an epoch's start, [also by a cut](../decisions/one-absence.md), unless a TPM has a stamp.
 - Any disk that lacks a plan, which includes a kill between a stamp and the write of its plans. And an operator that cannot reach its TPM writes no plan at all.
 
 The pool's status and alerts name a lock-out as `locked_out`. The rest of this entry is about unproven starts.

@@ -8,6 +8,6 @@
 
 **Why no fix is possible.** Two quorums of 2f + 1 share only f + 1 members. A larger threshold would stop a committee with f dead members. Two copies of a folder that do not hear each other are each the one true operator, for all that they can tell. And nothing shows that a spare will collude.
 
-[An operator counts as running](../decisions/absence.md) until two seconds after its worker has died or was due, and while a worker waits for its first beacon node. A copy that starts then is this bug. The two seconds could become a rule: no unproven start would own an epoch that begins within 2.5 s of it. That was not run.
+A copy that runs while its original hangs, is cut off or waits for a node [is no longer this bug](../decisions/one-absence.md). [S3003](S3003.md) has the failovers that the original cannot notice.
 
 **Test.** `TestItTakesTwoLiarsOfFourToGetAValidatorSlashed` and `TestACopyWhoseOriginalRunsUnheardLooksLikeItsSuccessor` pass, and have replaced the marked tests.

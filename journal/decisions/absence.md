@@ -1,5 +1,7 @@
 # After an absence, a stamp proves only an epoch that no copy can own
 
+[A later decision](one-absence.md) has dropped the two seconds, and counts a cut as an absence.
+
 **Problem.** A keeper's stamp shows that its own workers have not planned. While its worker hangs or is missing, somebody may start a copy, which plans an epoch and is stopped. The worker then plans it again ([S578](../bugs/S578.md)).
 Four fixes had each narrowed that: a minute's limit, the end of the stamp at an overdue death, tokens at the peers, and places. They left clones and restored peers, and caused [M1622](../bugs/M1622.md) and [M1853](../bugs/M1853.md). All asked whether a copy *has* run, which nobody can know.
 

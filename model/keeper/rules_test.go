@@ -133,7 +133,7 @@ func (r *rules) keeperSteps(m *member, c int8, try attempt) {
 }
 
 // failoverSteps pass the member from one living keeper to another, on one machine, any number of times. The last one's
-// worker hangs, is missing, or runs idle as a twin. The next starts no sooner than two seconds into that absence, so its start
+// worker hangs, is missing, or runs idle as a twin. The next starts once that absence has begun, so its start
 // epoch is the latest that the last one can hold.
 func (r *rules) failoverSteps(m *member, c int8, try attempt) {
 	e := c / r.slots

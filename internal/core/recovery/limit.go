@@ -14,7 +14,7 @@ import (
 
 // ErrUnplaced says that an operator cannot yet tell what it may have signed.
 var ErrUnplaced = errors.New(
-	"this operator's beacon node has not confirmed its clock, so it cannot say what it may have signed")
+	"this operator's beacon node has not confirmed its clock, or no peer hears it, so it cannot say what it may have signed")
 
 // ExpectHandovers says that a pool has just asked for handovers. This may be a snapshot that was resumed a moment ago,
 // with its clocks standing where they stood. So no earlier reading of the nodes' clocks counts for a signing limit.
@@ -28,7 +28,7 @@ func (m *Machine) ExpectHandovers() { m.time.handoverAt = m.Clock.now.Mono }
 // A limit needs a reading of the nodes' clocks that is under a second old, and no older than the last ExpectHandovers.
 // If there is no such reading, CheckSigningLimit orders one and returns ErrUnplaced, and the caller should ask again.
 func (m *Machine) CheckSigningLimit(v *cluster.Validator, limit duty.Watermark) error {
-	if !m.since.placed || m.time.wrong {
+	if !m.since.placed || m.time.wrong || m.Clock.CutOff() {
 		return ErrUnplaced
 	}
 	if m.Clock.now.Mono-m.Clock.lastAsked > StallLimit || m.Clock.lastAsked < m.time.handoverAt {

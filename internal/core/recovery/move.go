@@ -17,7 +17,7 @@ const moveAfter = 2
 func (m *Machine) tryToMove(v *cluster.Validator) (moved bool) {
 	s := &m.since
 	// Another image may have used a plan of the start epoch, and no stamp shows that. Under Izar a plan also binds a leaf to its slot.
-	if s.epoch < s.firstOwned || m.Chain.RulesIn(s.epoch).HashBased {
+	if s.epoch < s.firstOwned || m.Chain.RulesIn(s.epoch).HashBased || m.Clock.CutOff() {
 		return false
 	}
 	plan, planned := m.Guard.Plan(v, s.epoch)

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"math"
-	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -25,17 +24,6 @@ type Match struct {
 	// Away says that a copy of the operator may have run. The match then counts only for a start epoch up to Held.
 	Away bool
 	Held duty.Epoch
-}
-
-// CopyDelay is how long an operator counts as running after its worker has died, or was due to wake.
-// It is assumed that nobody starts a copy of it so soon.
-const CopyDelay = 2 * time.Second
-
-// HeldEpoch returns the earliest start epoch that a copy can have, if this process runs no longer. No copy owns that epoch.
-// Our clock's skew needs no margin, since each start is placed LargestSkew later than it truly is.
-func (c *Clock) HeldEpoch(chain *duty.Chain) duty.Epoch {
-	slot, _ := chain.SlotAt(c.earliest().Add(CopyDelay))
-	return chain.EpochOf(slot)
 }
 
 // AllRevoked is Proof.Revoked for a stamp that says nothing of passes, as after an absence, in which a copy may have handed over.

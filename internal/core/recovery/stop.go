@@ -12,7 +12,7 @@ func (m *Machine) Planned(epoch duty.Epoch) bool {
 		return false
 	case epoch < m.since.epoch:
 		return true
-	case !m.mayOwn(epoch):
+	case !m.mayOwn(epoch) || m.Clock.Absent():
 		return m.saved >= m.lastSave // we may write no plan for that epoch, but may have adopted one
 	}
 	list := m.attesters[epoch]

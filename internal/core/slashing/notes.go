@@ -20,7 +20,7 @@ import (
 //  2. The promise counts once a slot is confirmed. No snapshot from before it gets that far unnoticed.
 //  3. A booking of a block or an envelope serves for one leaf, and is then as good as none.
 //  4. A start keeps a lane's leaves, if the promises hold for the lane from the last confirmed slot through the start slot.
-//     They belong to one unbroken tenure, and stand for no start check.
+//     They belong to one unbroken tenure, and stand for no start check. A sign of a snapshot ends them, and so does being cut off.
 //  5. Another process may have such a note. So no lane signs in the slot after a start slot, unless the duty was booked
 //     before a slot opened that this memory has confirmed, and that lies at most two before the duty's.
 //  6. v0.3.1 does not wait so. A note reaches past its last confirmed slot only if that release cannot pass its start check by then.
@@ -212,6 +212,16 @@ func (g *Guard) keepNotedLeaves() {
 		k.noted[k.leaf] = k.until
 	}
 	n.hasConfirmed = false
+}
+
+// DropNotedLeaves follows a Close, if another process can have signed where our notes do not bind it. That is so of the
+// original of a snapshot that has begun a slot, and of a copy that has run while we began slots unheard.
+func (g *Guard) DropNotedLeaves() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, t := range g.tenures {
+		clear(t.noted)
+	}
 }
 
 // notedUntil returns the first slot, from the last confirmed one on, in which some process may sign in a lane.

@@ -70,6 +70,7 @@ import (
 //   - 0x83, the view of a start: no clock, and one `start view` record.
 //   - 0x84, absence, only to a peer that has announced it: no clock, and one `absence` record.
 //   - 0x85, the sender's wall clock and genesis time, only to a peer that has announced it.
+//   - 0x86, a hail or its answer, only to a peer that has announced it.
 //   - 0x8a, address book: no clock, and one `address book page` record.
 //   - 0x92, 0x93, a packet of a detour, only to a peer that has announced them.
 //   - 0x94, block for a late node, only to a peer that has announced it: no clock, and one `block for a late node` record.

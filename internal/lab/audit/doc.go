@@ -27,7 +27,7 @@
 //
 // Nor does a start that the keeper proves. The duties that only its recovery keeps from being eligible are a group of
 // their own, of which 99% must land. That holds before Izar, for an absence of the worker alone that lasts
-// 1.5 s at most, or that ends a second before the end of the epoch in which it was 1.5 s old. Excepted are
+// 1.5 s at most, or that ends a second before the end of an epoch that was 0.5 s old as it began. Excepted are
 // a kill as an epoch begins, a start during an unproven one's wait, and any start after a `reshuffle`, or after the
 // member's `clock`, `twin`, `lie`, `bait` or fault of the disk. A start that only a TPM proves is still excused.
 //

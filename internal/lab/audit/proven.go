@@ -10,8 +10,12 @@ import (
 // The scenario format excuses a recovery after any long absence, and outside checkers count the eligible duties by it.
 // But a start that the keeper proves has nothing to recover from. This file finds the duties that are owed for that.
 
-// copyDelayMS is within the two seconds for which an absent worker counts as running. The rest is for its last look at the clock.
-const copyDelayMS = 1500
+const (
+	// copyDelayMS is within the two seconds that are no absence. The rest is for the worker's last look at the clock.
+	copyDelayMS = 1500
+	// heardMS is how far into an epoch a worker has been heard in it.
+	heardMS = 500
+)
 
 // isProvable reports whether an absence is none of the exceptions of docs/safety.md to a proof by the keeper.
 // Plans are written in an epoch's first slot, so a kill just then may come between the digest and the write.
@@ -22,7 +26,7 @@ func (t *Timeline) isProvable(f scenario.Fault) bool {
 	others := slices.Concat(t.faults[f.Operator], t.healthyClocks.Of(f.Operator), t.faults[theChain]).
 		Doing(scenario.Clock, scenario.Twin, scenario.Lie, scenario.SlowDisk, scenario.FullDisk, scenario.Bait, scenario.Reshuffle)
 	noCopyOwns := f.ToMS-f.FromMS <= copyDelayMS ||
-		t.chain.EpochOf(t.slotAt(f.ToMS+graceMS)) <= t.chain.EpochOf(t.slotAt(f.FromMS+copyDelayMS))
+		t.chain.EpochOf(t.slotAt(f.ToMS+graceMS)) <= t.chain.EpochOf(t.slotAt(f.FromMS-heardMS))
 	return f.Only == scenario.OnlyWorker && noCopyOwns && !mayCutAWrite && !slices.ContainsFunc(others, spoils)
 }
 

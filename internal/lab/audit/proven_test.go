@@ -7,10 +7,12 @@ import (
 )
 
 func TestAnAbsenceIsOwedOnlyAnEpochThatNoCopyCanOwn(t *testing.T) {
-	for beforeEdgeMS, want := range map[int64][]Rule{1000: {Liveness}, 3000: nil} {
+	for span, want := range map[[2]int64][]Rule{
+		{500, 2400}: {Liveness}, {-600, 900}: {Liveness}, {499, 2400}: nil, {-1000, 900}: nil, {-3000, 900}: nil,
+	} {
 		f := newFixture(t, 4, 4, 8)
 		for i := range uint32(2) {
-			f.fault(i+1, scenario.Pause, at(4, -beforeEdgeMS), at(4, 900))
+			f.fault(i+1, scenario.Pause, at(4, span[0]), at(4, span[1]))
 			f.faults[i].Only = scenario.OnlyWorker
 		}
 		f.miss(2, vote(6))

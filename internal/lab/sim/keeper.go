@@ -134,6 +134,7 @@ func (s *stamps) Expect(now, due time.Duration) { s.p.keeper.due = s.p.now + due
 func (s *stamps) Hold(through duty.Epoch)       { s.p.keeper.held = through }
 func (s *stamps) Forget()                       { s.p.keeper.forget() }
 func (s *stamps) NoteTwin()                     { s.p.keeper.forget() }
+func (*stamps) NoteAbsence()                    {}
 func (*stamps) BearOut()                        {}
 func (*stamps) Starting(time.Duration)          {}
 func (*stamps) MayPlan() bool                   { return true }

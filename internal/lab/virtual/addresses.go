@@ -15,10 +15,12 @@ func (o *Operator) SetNAT(behind bool) {
 	o.network.wires.Shut(o.machine, behind)
 }
 
+// firstNewMachine is the number of the machine to which an operator first moves.
+const firstNewMachine = 100
+
 // Move gives an operator that is down another machine, and signs that address as `splitkey record` does. Nobody else
 // is told, and calls to the former address go unanswered. Move returns the new address.
 func (o *Operator) Move() string {
-	const firstNewMachine = 100
 	n := o.network
 	n.T.Helper()
 	n.wires.Shut(o.machine, true)

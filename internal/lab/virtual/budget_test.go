@@ -25,14 +25,15 @@ import (
 // These tests count the work that an operator's CPU goes into, and fail when it grows. No count depends on the
 // machine's speed. The allocations are the whole process's, the lab's included, so neither test may be parallel.
 
-// idleBudget is for one operator and one slot. Some of the wakings are the chain's, and two are for the epoch's edge.
+// idleBudget is for one operator and one slot. Some of the wakings are the chain's, two are for the epoch's edge, and
+// one for a hail's receipt. The hail and its answer are two of the frames.
 var idleBudget = counts{
-	"wakings": 10.2, "requests": 2.9, "frames": 0.3, "datagrams": 0.37, "fsyncs": 0.07, "allocations": 1250, "KiB allocated": 125,
+	"wakings": 12.2, "requests": 2.9, "frames": 2.35, "datagrams": 3.5, "fsyncs": 0.07, "allocations": 1300, "KiB allocated": 125,
 }
 
 // dutyBudget is for one attestation, with all that its four members do meanwhile.
 var dutyBudget = counts{
-	"requests": 11, "frames": 29, "datagrams": 33.7, "fsyncs": 2.05, "allocations": 5650, "KiB allocated": 650,
+	"requests": 11, "frames": 33, "datagrams": 39.5, "fsyncs": 2.05, "allocations": 5650, "KiB allocated": 650,
 }
 
 // Both tests count one whole epoch, by which the operators' start is over.

@@ -68,19 +68,22 @@ func TestACopyVotesAtOnceBesideADeadMember(t *testing.T) {
 	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) { n.ExpectAllLanded(8, 19) })
 }
 
-// Epoch 2 begins with slot 8, and a slot lasts 12 s. A copy that starts two seconds into the first absence cannot own it.
-func TestOnlyAnAbsenceThatBeginsAtAnEpochsVeryEndIsProvenInTheNext(t *testing.T) {
+// Epoch 2 begins with slot 8, and a slot lasts 12 s. A copy that is launched as an absence begins owns only the later epochs.
+func TestAnAbsenceIsProvenOnlyInTheEpochInWhichTheWorkerWasLastHeard(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		at, slots float64
 		ahead     time.Duration
 		want      string
 	}{
-		"1.8 s before it":          {at: 7.85, slots: 3, want: recovery.ByKeeper},
-		"2.4 s before it":          {at: 7.8, slots: 3},
-		"by a clock that is ahead": {at: 7.8, slots: 3, ahead: 900 * time.Millisecond},
-		"into the epoch after":     {at: 7.85, slots: 4.5},
-		"within one epoch":         {at: 8.5, slots: 3, want: recovery.ByKeeper},
+		"from 1.8 s before an epoch":     {at: 7.85, slots: 3},
+		"from 0.1 s before it":           {at: 7.99, slots: 3},
+		"by a clock that is ahead":       {at: 7.96, slots: 3, ahead: 900 * time.Millisecond},
+		"from 0.1 s into it":             {at: 8.01, slots: 3, want: recovery.ByKeeper},
+		"from then into the epoch after": {at: 8.01, slots: 4.5},
+		"within one epoch":               {at: 8.5, slots: 3, want: recovery.ByKeeper},
+		"1.8 s is no absence":            {at: 7.9, slots: 0.15, want: recovery.ByKeeper},
+		"2.4 s is one":                   {at: 7.85, slots: 0.2},
 	} {
 		for _, fault := range []string{"pause", "kill"} {
 			t.Run(name+"/"+fault, func(t *testing.T) {
@@ -90,7 +93,7 @@ func TestOnlyAnAbsenceThatBeginsAtAnEpochsVeryEndIsProvenInTheNext(t *testing.T)
 					max(c.ahead.Milliseconds(), 1), c.at, c.slots, fault)
 				virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
 					n.RunTo(13.5)
-					if s := n.Operator(1).Status(); s.StartSlot < n.Slot(10) || s.ProvenBy != c.want {
+					if s := n.Operator(1).Status(); s.StartSlot < n.Slot(int(c.at+c.slots)) || s.ProvenBy != c.want {
 						n.T.Errorf("the start of slot %d is proven by %q, want %q", s.StartSlot, s.ProvenBy, c.want)
 					}
 				})

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tpm"
 	"github.com/splitkey/splitkey/internal/core/recovery"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/scenario"
 	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -105,10 +106,42 @@ func TestProvenStartsLoseOnlyTheTimeAway(t *testing.T) {
 			}
 			t.Run(path.Base(file)+"/"+form, func(t *testing.T) {
 				t.Parallel()
-				options.File = repository + "scenarios/" + file + ".yaml"
-				if report := virtual.Run(t, options, nil).Report; report.LandedPossible != report.Possible {
-					t.Errorf("only %d of %d possible duties landed", report.LandedPossible, report.Possible)
+				if _, copyCanOwn := absencesOverTheEdge[file]; copyCanOwn && !options.TPMs {
+					known.Bug(t, "M14", `only \d+ of \d+ possible duties landed`)
 				}
+				options.File = repository + "scenarios/" + file + ".yaml"
+				expectEveryPossibleDuty(t, options)
+			})
+		}
+	}
+}
+
+func expectEveryPossibleDuty(t *testing.T, options virtual.Options) {
+	if report := virtual.Run(t, options, nil).Report; report.LandedPossible != report.Possible {
+		t.Errorf("only %d of %d possible duties landed", report.LandedPossible, report.Possible)
+	}
+}
+
+// absencesOverTheEdge has the scenarios whose workers are away for over two seconds from before an epoch, with that event's times.
+// The other times are on the safe side of each bound: just under two seconds, and as long from just after the epoch's start.
+var absencesOverTheEdge = map[string]struct{ times, brief, later string }{
+	"costs/away-two-slots":         {"at: 15.7, for: 1.3", "at: 15.7, for: 0.63", "at: 16.01, for: 1.3"},
+	"brief/pause-without-finality": {"at: 15.5, for: 1,", "at: 15.5, for: 0.63,", "at: 16.01, for: 1,"},
+}
+
+func TestAbsencesThatNoCopyCanUseLoseOnlyTheTimeAway(t *testing.T) {
+	t.Parallel()
+	for file, c := range absencesOverTheEdge {
+		for name, times := range map[string]string{"brief": c.brief, "later": c.later} {
+			t.Run(path.Base(file)+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				before, after, found := strings.Cut(string(must(os.ReadFile(repository+"scenarios/"+file+".yaml"))), c.times)
+				if !found {
+					t.Fatalf("the scenario has no event with %q", c.times)
+				}
+				moved := filepath.Join(t.TempDir(), "moved.yaml")
+				must(0, os.WriteFile(moved, []byte(before+times+after), 0o600))
+				expectEveryPossibleDuty(t, virtual.Options{File: moved, SpareKeepers: true})
 			})
 		}
 	}

@@ -3,6 +3,7 @@ package virtual_test
 import (
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
@@ -20,6 +21,38 @@ func TestUnderIzarAStallBesideADeadMemberCostsOnlyItsOwnSlots(t *testing.T) {
 			n.T.Errorf("its last start was in slot %d", start)
 		}
 	})
+}
+
+// The same member's notes would keep its leaves here too. But another process can have used those, so no block may follow.
+func TestUnderIzarNoNotedLeafOutlastsASnapshotOrACut(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"are saved, and resumed with their clocks standing", withOwnNodes} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const scenario = `{validators: 8, slots: 20, slot_ms: 3000, gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0, proposal_share: 0.5,
+  events: [{at: 0, who: {ids: [4]}, do: kill}]}`
+			signed := &partials{t: t, first: map[partialID]any{}}
+			virtual.Run(t, virtual.Options{Scenario: scenario, Before: signed.attach, Allow: mayMissDuties}, func(n *virtual.Network) {
+				n.RunTo(10.7)
+				end := losses[name](n, n.Operators(1), 11.7)
+				if n.RunTo(11.15); end != nil {
+					end(n.Operator(1))
+				}
+				n.RunTo(20)
+				var before, after chain.Tally
+				for s, slot := range must(n.Lab.Stats(n.T.Context())).Slots {
+					tally := &before
+					if s > 12 {
+						tally = &after
+					}
+					tally.Owed, tally.Landed = tally.Owed+slot.Proposals.Owed, tally.Landed+slot.Proposals.Landed
+				}
+				if before.Landed == 0 || after.Owed == 0 || after.Landed > 0 {
+					n.T.Errorf("the blocks before: %+v, and after: %+v", before, after)
+				}
+			})
+		})
+	}
 }
 
 func TestUnderIzarABlockLandsWhoseProposerIsDrawnInTheSlotBefore(t *testing.T) {

@@ -219,7 +219,7 @@ func TestAMemberThatKnowsNoReservationHearsNoWhileOneLasts(t *testing.T) {
 	t.Parallel()
 	options := virtual.Options{Scenario: quietEpochs(16), Before: func(n *virtual.Network) {
 		withLinks(n.Operator(4), func(cfg *p2p.Config, h p2p.Handler) p2p.Handler {
-			cfg.NewTags = nil
+			cfg.NewTags = onlyHails
 			return deafToAbsences{h, func() { n.T.Error("it got a frame that it has not announced") }}
 		})
 	}}
@@ -260,7 +260,7 @@ func TestTheEngineLearnsWhatAPeerKnowsThroughForwardersAndADowngrade(t *testing.
 		}
 		expect(4.5, true)
 		withLinks(n.Operator(4), func(cfg *p2p.Config, h p2p.Handler) p2p.Handler {
-			cfg.NewTags = nil
+			cfg.NewTags = onlyHails
 			return h
 		})
 		n.Operator(4).Restart(time.Second)
@@ -270,3 +270,6 @@ func TestTheEngineLearnsWhatAPeerKnowsThroughForwardersAndADowngrade(t *testing.
 		expect(12.5, true)
 	})
 }
+
+// onlyHails is what a stand-in for an earlier release announces. Unlike that release it hails, and must get the answers.
+var onlyHails = []byte{0x86}

@@ -68,6 +68,9 @@ type Folder struct {
 	RunsTwice func() bool
 	// TellsClocks says that HearPeerClock is called for each peer that links. Plans then wait for that.
 	TellsClocks bool
+	// Hail asks some members of the committees for an answer with a token, which goes to HearAnswer. One is enough unless it asks widely.
+	// It must not wait, and may be nil: only a keeper then notices an absence.
+	Hail func(committees []*cluster.Committee, token time.Duration, widely bool) (needsNoAnswer bool)
 }
 
 // Driver is one process's driver.
@@ -94,6 +97,7 @@ type Driver struct {
 	queues
 
 	running    atomic.Bool // once it is set, chain, guard and duties may be read anywhere
+	unheard    atomic.Bool // as the clock last said
 	badSlots   atomic.Uint64
 	inService  atomic.Pointer[cluster.Cluster]
 	stopping   atomic.Pointer[string] // what an ordinary stop waits for
@@ -123,6 +127,7 @@ func (d *Driver) step(event engine.Event) {
 	for _, action := range d.machine.Step(now, event) {
 		d.perform(action)
 	}
+	d.keepContact()
 	d.checkStart()
 	d.submits.flush()
 	d.auths.flush()

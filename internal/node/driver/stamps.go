@@ -20,16 +20,17 @@ type Stamps interface {
 	BearOut()
 	Forget()
 	NoteTwin()
+	NoteAbsence()
 	Starting(now time.Duration)
 	Hold(through duty.Epoch)
 	Expect(now, due time.Duration)
 }
 
-// stamping is how far the stamps have followed the clock. Each number is as Clock.Starts or Clock.Signs.
+// stamping is how far the stamps have followed the clock. Each number is as Clock.Starts, Signs or AbsenceEdges.
 type stamping struct {
 	asked, answered, placed uint64
 	agreed, borneOut        uint64
-	signs                   uint64
+	signs, edges            uint64
 }
 
 // keepStamps tells the stamps what the last step has found. The next step is due by the monotonic clock.
@@ -50,7 +51,7 @@ func (d *Driver) keepStamps(state *engine.State, now, due time.Duration) {
 		s.placed = start
 		stamps.Place(state.DoubtEpoch)
 	}
-	if state.Placed && !state.ClockWrong {
+	if state.Placed && !state.ClockWrong && !d.clock.Unheard() {
 		stamps.Hold(d.clock.HeldEpoch(d.chain))
 	}
 	if s.agreed == start && s.borneOut != start {

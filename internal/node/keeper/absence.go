@@ -22,6 +22,13 @@ func (s *Stamps) Starting(now time.Duration) {
 	s.link.Page.waiting.Store(int64(now))
 }
 
+// NoteAbsence says that the worker runs, and that nobody hears it. The page keeps that for the next worker too.
+func (s *Stamps) NoteAbsence() {
+	if s.link != nil {
+		s.link.Page.unheard.Store(true)
+	}
+}
+
 // Expect says when the worker next looks at its clocks, so that the keeper may sleep until then.
 func (s *Stamps) Expect(now, due time.Duration) {
 	if s.link == nil {
@@ -35,7 +42,7 @@ func (s *Stamps) Expect(now, due time.Duration) {
 	}
 }
 
-// Hold says that no copy which starts after an absence from now on will own an epoch up to this one.
+// Hold says that the worker is heard in an epoch, so that no copy which is launched from now on owns it.
 func (s *Stamps) Hold(through duty.Epoch) {
 	if s.link != nil {
 		s.link.Page.held.Store(uint64(through))

@@ -29,6 +29,8 @@ func TestAfterAnAbsenceTheStampHoldsOnlyUpToAnEpochAndKeepsNoPass(t *testing.T) 
 		"the next comes soon":            {happens: func(m *machine) { m.ticks(second); m.start(m.disk); m.ticks(2 * second) }},
 		"the next comes later":           {func(m *machine) { m.ticks(second); m.start(m.disk); m.ticks(3 * second) }, true},
 		"the next waits for its node":    {happens: func(m *machine) { m.start(m.disk); m.waits(time.Hour) }},
+		"it runs unheard":                {func(m *machine) { m.NoteAbsence() }, true},
+		"it is unheard, and is replaced": {func(m *machine) { m.NoteAbsence(); m.start(m.disk) }, true},
 		"it comes late, and waits":       {func(m *machine) { m.start(m.disk); m.ticks(3 * second); m.waits(second) }, true},
 		"it hangs in that wait":          {func(m *machine) { m.start(m.disk); m.waits(time.Hour); m.ticks(3 * second); m.waits(second) }, true},
 		"it dies in that wait":           {func(m *machine) { m.start(m.disk); m.waits(3 * second); m.start(m.disk) }, true},

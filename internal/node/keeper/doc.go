@@ -10,8 +10,8 @@
 //   - The keeper also holds the epoch up to which plans show no pass of the start check. It rises before a handover leaves.
 //   - The keeper's stamp is forgotten at any sign of a snapshot: a stall of the keeper, a step or a gain of the clock,
 //     a node's jump or veto, a block from the future, or a twin. There is then none until the worker has gone through a start.
-//   - An operator whose worker hangs or is missing for over two seconds may have been given up, and a copy of it started.
-//     After such an absence the keeper's stamp proves only a start in an epoch that had begun two seconds into the absence,
+//   - An operator whose worker hangs, is missing or is unheard for over two seconds may have been given up, and a copy of it started.
+//     After such an absence the keeper's stamp proves only a start in the epoch in which a worker was last heard,
 //     since no copy owns that epoch. It keeps no pass of the start check, and counts for nothing if a TPM had a stamp too.
 //   - A TPM may hold the stamp too. Before each plan is written, the TPM is up to date or blank. To spare its flash, it
 //     holds a stamp only while the source stands still, and after a stop. It takes a new doubt epoch only once a

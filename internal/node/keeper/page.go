@@ -38,6 +38,7 @@ type Page struct {
 	_            [2]uint64     // likewise
 	held         atomic.Uint64 // see Stamps.Hold
 	tpmLeftBlank atomic.Bool   // see chip
+	unheard      atomic.Bool   // see Stamps.NoteAbsence. It lasts until the stamp has left the page
 }
 
 func (p *Page) writePasses(from duty.Epoch, s stamp) {

@@ -139,12 +139,16 @@ func (s *Stamps) Prove(ctx context.Context) (keeper, tpm recovery.Match) {
 	if s.chip != nil {
 		inTPM, inTPMFound = s.chip.read()
 	}
+	unheard := s.link != nil && s.link.Page.unheard.Load()
+	if unheard {
+		defer s.link.Page.unheard.Store(false)
+	}
 	s.change(func() {
 		s.known, s.placed, s.era = false, false, era
 		s.passesFrom = 0
 		switch {
 		case s.link == nil:
-		case s.wasAway:
+		case s.wasAway || unheard:
 			keeper = s.matchAfterAbsence(s.link.Page.read(era))
 		default:
 			if keeper = s.match(s.link.Page.read(era)); keeper.Matches {

@@ -1,0 +1,14 @@
+# S3003: three kinds of failover go unnoticed by the original
+
+**Status.** Open. They are what [the absence rule](../decisions/one-absence.md) leaves. Each makes one member Byzantine, so it takes over f such members or liars to slash.
+
+**Found by** the author of that rule.
+
+| The original | Looks to itself like | What a stricter rule costs |
+|---|---|---|
+| is back within two seconds of the first slot's start that it missed, and the copy has signed and stopped by then | a slow answer, or a short stall | A contact just before each slot would narrow it. That was not built. Under a second, a delay looks the same |
+| has a node that answers, and is cut off in the last slot before its copy's epoch. The two plans differ, as after a reorg | `costs/cut-off-then-restart` and `faults/own-blocks`, where the audit excuses nothing | Run: with no grace those land 163 of 387 and 20 of 40 possible duties |
+| hears a peer and a node, as two members at one site with a node do | the death or partition of the others | Not run: a contact with 2f members would cover a site of up to 2f. Each even partition over an epoch's start would then cost that epoch. A site of 2f + 1 signs by itself, and looks like a committee with f dead members |
+| hears its whole committee, and no node | `faults/back-long-before-the-beacon` | Run: 17 of 25 |
+
+**Test.** `TestFailoversThatTheOriginalsCannotNotice` has the first three, and is marked. The second is the control `quickFailover` of `model/absence`.

@@ -1,0 +1,1 @@
+# The absence rule: its costs, and the tests that it changed
