@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,10 +51,45 @@ func TestAPeerOfV031IsShownItsMoveFor90SecondsThroughOurRestarts(t *testing.T) {
 	expectAnswer(t, file, tokenOf(2, 4, time.Hour+90*time.Second), last)
 }
 
-func TestTheTokensThatV031HasStoredStillCount(t *testing.T) {
+func TestTheTokensThatV040HasStoredStillCount(t *testing.T) {
 	file, stored := filepath.Join(t.TempDir(), "tokens"), tokenOf(1, 1, time.Hour)
 	if err := os.WriteFile(file, slices.Concat([]byte{0, 0, 0, 7}, stored, make([]byte, 48+8)), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	expectAnswer(t, file, tokenOf(1, 2, 2*time.Hour), stored)
+}
+
+// 27 peers make a file whose length fits both layouts.
+func TestEachTokenThatV031HasStoredStillCounts(t *testing.T) {
+	for _, peers := range []uint32{1, 3, 27} {
+		for _, place := range []uint32{0, peers / 2, peers - 1} {
+			file, stored := filepath.Join(t.TempDir(), "tokens"), []byte(nil)
+			var of7 []byte
+			for i := range peers {
+				id, token := 7+i-min(place, 6), tokenOf(100+i, 1, time.Hour)
+				if stored = slices.Concat(binary.BigEndian.AppendUint32(stored, id), token, make([]byte, 48)); id == 7 {
+					of7 = token
+				}
+			}
+			if err := os.WriteFile(file, stored, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			copied := tokenOf(1, 2, 2*time.Hour)
+			expectAnswer(t, file, copied, of7)
+			expectAnswer(t, file, copied, of7) // from the file that was converted
+			if converted, _ := os.ReadFile(file); len(converted) != 108*int(1+peers) {
+				t.Errorf("%d peers take %d bytes", peers, len(converted))
+			}
+		}
+	}
+}
+
+func TestTheTokensOfALaterReleaseAreNotMisread(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "tokens")
+	if err := os.WriteFile(file, append([]byte("\x00\x00\x00\x00splitkey tokens\x03"), make([]byte, 200)...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := keeper.NewTokens(nil).Load(file); err == nil || !strings.Contains(err.Error(), "version 3") {
+		t.Errorf("got %v", err)
+	}
 }
