@@ -5,6 +5,7 @@
 // one slot, or use one leanXMSS leaf. model/keeper and model/xmss show that the rest follows.
 //
 // A slot has two moments. At the first, each process that runs is heard or is not: the two seconds that it may take are left out.
+// The grace lasts to the end of its epoch, which is longer than in the code.
 // Words on the leaf are free, as in model/notes, and no duty is booked.
 package absence
 
@@ -92,7 +93,7 @@ func (r rules) owe(s *state, i int8, hasNode, hasPeer, slotBegins bool) {
 	switch {
 	case s.reachable == i || hasNode && r.flaw == nodeIsEnough || hasPeer && r.flaw == peerIsEnough:
 		r.hear(s, m)
-	case hasNode && slotBegins && (!m.cutOff || r.flaw == graceRunsOn && s.slot() == m.graceIn+1):
+	case hasNode && slotBegins && (!m.cutOff || !m.absent && (s.slot()%slots != 0 || r.flaw == graceRunsOn)):
 		m.cutOff, m.graceIn = true, s.slot()
 	default:
 		m.cutOff, m.absent = true, true

@@ -12,6 +12,8 @@ import (
 const (
 	// CopyDelay is how late a process may be for a sign of life. Any later, and it is absent.
 	CopyDelay = 2 * time.Second
+	// graceSlots is how much longer that takes for a process that runs, and whose own node answers.
+	graceSlots = 2
 	// hailPause spaces the hails that have no answer yet.
 	hailPause = 250 * time.Millisecond
 )
@@ -49,13 +51,13 @@ func (c *Clock) ExpectContact() {
 	}
 }
 
-// expectContactIn is ExpectContact as a slot begins. The grace lasts for a slot, and never into another epoch.
+// expectContactIn is ExpectContact as a slot begins. The grace never lasts into another epoch.
 func (m *Machine) expectContactIn(s duty.Slot) {
 	k := &m.Clock.contact
 	switch {
 	case !k.owed:
 		m.Clock.ExpectContact()
-		k.grace = m.Chain.SlotLength
+		k.grace = graceSlots * m.Chain.SlotLength
 	case s == m.Chain.FirstSlot(m.Chain.EpochOf(s)):
 		k.grace = 0
 		m.Clock.judgeSilence()
