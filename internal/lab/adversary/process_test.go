@@ -74,6 +74,7 @@ func (falseStamps) Place(duty.Epoch)          {}
 func (falseStamps) BearOut()                  {}
 func (falseStamps) Forget()                   {}
 func (falseStamps) NoteTwin()                 {}
+func (falseStamps) NoteAbsence()              {}
 func (falseStamps) Starting(time.Duration)    {}
 func (falseStamps) Hold(duty.Epoch)           {}
 func (falseStamps) Expect(_, _ time.Duration) {}
