@@ -55,6 +55,7 @@ func TestASecondImportSaysThatItChangesNoFeeRecipient(t *testing.T) {
 		t.Error(said)
 	}
 	s.ok(command+strings.Repeat("77", 20), "NOT APPLIED to 1 validator")
+	s.ok(command+strings.Repeat("22", 20)+" --customer acme", "--customer was NOT APPLIED to 1 validator")
 }
 
 func TestAnImportHeedsEveryHistoryThatItIsGiven(t *testing.T) {

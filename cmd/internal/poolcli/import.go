@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/customers"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
@@ -74,11 +75,10 @@ until ` + "`splitkey pool stop`" + ` has released it here, and no flag overrides
 			}
 			cmd.PrintErrln("If this command is interrupted, finish it or use `splitkey pool stop` before any other client runs these keys.")
 			outcome, err := p.Import(ctx, keys, *size, duty.Epoch(*first), options)
-			defer p.returnImported(keys, outcome)
+			defer p.returnImported(keys, outcome, options)
 			return p.report(outcome, err, func(validators string) {
 				sayImported(cmd, validators, outcome)
 				p.sayMembers(keys)
-				p.sayIfPolicyStays(keys, options.OwnPolicy)
 				cli.Say(cmd, "%s", aboutKeystores)
 				blocked, err := p.BlockedMembers(ctx, keys)
 				if err != nil {
@@ -141,20 +141,23 @@ func (p openPool) sayMembers(keys []coordinator.WholeKey) {
 	}
 }
 
-// sayIfPolicyStays tells of keys that the log had already. A further import changes no policy.
-func (p openPool) sayIfPolicyStays(keys []coordinator.WholeKey, asked manifest.OwnPolicy) {
-	differing := 0
-	for _, key := range publicKeysOf(keys) {
-		changes := p.State().PolicyChanges(manifest.ImportID(key))
-		if last := changes[len(changes)-1].Policy; last.With(asked) != last {
-			differing++
-		}
+// notApplied returns the flags that a key does not follow. A further import changes neither its policy nor its customer.
+func (p openPool) notApplied(key tbls.PublicKey, asked planner.ValidatorOptions, book customers.Book) (flags []string) {
+	id := manifest.ImportID(key)
+	if p.State().Validator(id).Newest() == nil {
+		return nil
 	}
-	if differing > 0 {
-		cli.Say(p.cmd, "WARNING: --fee-recipient and --graffiti were NOT APPLIED to %s that the pool had already. "+
-			"Set them with `splitkey pool policy 0xKEY...`.", cli.Counted(differing, "validator"))
+	changes := p.State().PolicyChanges(id)
+	if last := changes[len(changes)-1].Policy; last.With(asked.OwnPolicy) != last {
+		flags = append(flags, unappliedPolicy)
 	}
+	if asked.Customer != "" && book.Latest(id) != customers.Canonical(asked.Customer) {
+		flags = append(flags, unappliedCustomer)
+	}
+	return flags
 }
+
+const unappliedPolicy, unappliedCustomer = "policy", "customer"
 
 func publicKeysOf(keys []coordinator.WholeKey) (public []tbls.PublicKey) {
 	for _, key := range keys {
@@ -171,15 +174,31 @@ type importResult struct {
 type importedKey struct {
 	Key     tbls.PublicKey               `json:"pubkey"`
 	Members cli.List[cluster.OperatorID] `json:"members"` // none unless it is dealt
+	// NotApplied has "policy" or "customer", if the pool had the key already, with others than the flags name.
+	NotApplied []string `json:"not_applied,omitempty"`
 }
 
-func (p openPool) returnImported(keys []coordinator.WholeKey, outcome *report.Outcome) {
+func (p openPool) returnImported(keys []coordinator.WholeKey, outcome *report.Outcome, asked planner.ValidatorOptions) {
 	if outcome == nil {
 		return
 	}
 	result := importResult{outcomeResult: resultOf(outcome)}
+	book, _ := p.Customers() // with no book, no customer matches
+	differing := map[string]int{}
 	for _, key := range publicKeysOf(keys) {
-		result.Validators = append(result.Validators, importedKey{key, p.State().Validator(manifest.ImportID(key)).Members()})
+		imported := importedKey{key, p.State().Validator(manifest.ImportID(key)).Members(), p.notApplied(key, asked, book)}
+		for _, flags := range imported.NotApplied {
+			differing[flags]++
+		}
+		result.Validators = append(result.Validators, imported)
+	}
+	if count := differing[unappliedPolicy]; count > 0 {
+		cli.Say(p.cmd, "WARNING: --fee-recipient and --graffiti were NOT APPLIED to %s that the pool had already. "+
+			"Set them with `splitkey pool policy 0xKEY...`.", cli.Counted(count, "validator"))
+	}
+	if count := differing[unappliedCustomer]; count > 0 {
+		cli.Say(p.cmd, "WARNING: --customer was NOT APPLIED to %s that the pool had already. "+
+			"Correct the customer with `splitkey pool settings apply FILE --customers-from 0`.", cli.Counted(count, "validator"))
 	}
 	cli.Return(p.cmd, result)
 }

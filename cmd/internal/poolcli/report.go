@@ -143,7 +143,7 @@ func parseOwners(pools, named []string) (accounts.Owners, error) {
 
 func (r *reportOptions) run(ctx context.Context, p openPool) error {
 	keeper := accounts.Open(cmp.Or(r.accounts, p.Folder().Path(accountsDir)), p.Pool, p.node)
-	keeper.Progress = p.Progress
+	keeper.Progress, keeper.Owners = p.Progress, r.owners
 	look, err := p.Look(ctx)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vault"
 	"github.com/splitkey/splitkey/internal/core/cluster"
@@ -29,6 +30,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/settings"
+	"github.com/splitkey/splitkey/internal/pool/store"
 )
 
 var drawnBooks = flag.Int("drawn-books", 3, "how many histories the payouts are held to")
@@ -37,7 +39,9 @@ var drawnBooks = flag.Int("drawn-books", 3, "how many histories the payouts are 
 type poolHistory struct {
 	*virtual.Network
 	*rand.Rand
-	keys []*historyKey // by index
+	seed   uint64
+	keys   []*historyKey // by index
+	backup []byte        // of the store
 }
 
 type historyKey struct {
@@ -129,7 +133,7 @@ func TestDrawnHistoriesPayWhatTheChainsBooksGive(t *testing.T) {
 				Committee: []uint32{1, 2, 3, 4}, WithdrawalEpochs: 1, Allow: mayMissDuties,
 			}
 			virtual.Run(t, options, func(n *virtual.Network) {
-				(&poolHistory{Network: n, Rand: rand.New(rand.NewPCG(uint64(seed), 1))}).play()
+				(&poolHistory{Network: n, seed: uint64(seed), Rand: rand.New(rand.NewPCG(uint64(seed), 1))}).play()
 			})
 		})
 	}
@@ -141,7 +145,7 @@ func (h *poolHistory) play() {
 	}
 	first, second, served, reported := h.Pool, h.Pool.Copy(), h.T.TempDir(), h.T.TempDir()
 	defer serveAccounts(h.Network, served)()
-	names := slices.Sorted(maps.Keys(historySteps))
+	names, mishaps := slices.Sorted(maps.Keys(historySteps)), rand.New(rand.NewPCG(h.seed, 2))
 	for _, i := range slices.Concat(h.Perm(len(names)), h.Perm(len(names))) {
 		if h.RunTo(max(h.Now(), 0) + 4*h.Float64()); h.Now() > 150 {
 			break
@@ -150,6 +154,7 @@ func (h *poolHistory) play() {
 		k := staying[h.IntN(len(staying))]
 		h.T.Logf("slot %.1f: %s, of validator %d", h.Now(), names[i], slices.Index(h.keys, k))
 		historySteps[names[i]](h, k)
+		h.harmStore(mishaps)
 		if h.noteHolders(); h.Now() > 20 && h.IntN(4) == 0 {
 			reportAccounts(h.Network, reported, accounts.Query{By: accounts.ByCustomer, From: new(epochAt(h.Network, 0))})
 		}
@@ -157,14 +162,34 @@ func (h *poolHistory) play() {
 	h.RunTo(h.Now() + 24)
 	h.noteHolders()
 	h.expectPayouts("the service's books", served, false)
-	h.expectPayouts("the books of some reports", reported, true)
-	h.expectPayouts("books that are begun last", h.T.TempDir(), true)
+	h.expectPayouts("the books of some reports", reported, false)
+	h.expectPayouts("books that are begun last", h.T.TempDir(), false)
 	if sold, err := os.ReadFile(filepath.Join(first.Dir, folder.CustomersFile)); err == nil { // nobody else has the customers
 		must(0, os.WriteFile(filepath.Join(second.Dir, folder.CustomersFile), sold, 0o600))
 	}
 	h.Pool = second
 	h.expectPayouts("the books of another folder", h.T.TempDir(), true)
 	h.Pool = first
+}
+
+// harmStore may lose the store, back it up, or restore it.
+func (h *poolHistory) harmStore(random *rand.Rand) {
+	path := filepath.Join(h.Pool.Dir, folder.StoreFile)
+	switch choice := random.IntN(4); {
+	case choice == 0:
+		h.T.Log("the store is lost")
+		pool := h.Pool.Log().Pool
+		lost := must(store.Open(h.T.Context(), path, pool, nil))
+		records := must(lost.OperatorRecords()) // which `pool add` gives back
+		must(0, errors.Join(lost.Close(), os.Remove(path)))
+		fresh := must(store.Open(h.T.Context(), path, pool, nil))
+		must(0, errors.Join(fresh.SaveOperatorRecords(records), fresh.Close()))
+	case choice == 1:
+		h.backup, _ = os.ReadFile(path)
+	case choice == 2 && h.backup != nil:
+		h.T.Log("the store is restored")
+		must(0, disk.Save(path, h.backup))
+	}
 }
 
 func (h *poolHistory) add(k *historyKey) *historyKey {

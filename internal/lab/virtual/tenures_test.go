@@ -37,6 +37,7 @@ func TestAHandoverThatNobodyShowsIsAGapAndNoGuess(t *testing.T) {
 		store := must(sql.Open("sqlite", filepath.Join(n.Pool.Dir, folder.StoreFile)))
 		must(store.Exec("DELETE FROM certificates")) // as in a folder that has not run the move
 		must(0, store.Close())
+		must(0, os.Remove(filepath.Join(n.Pool.Dir, "tenures.cbor")))
 		query := epochQuery(accounts.ByOperator, handover-1, handover+1)
 		r := reportAccounts(n, dir, query)
 		if len(r.Gaps) != 1 || r.Gaps[0].From != handover || !strings.Contains(r.Gaps[0].Detail, "who held") {

@@ -23,6 +23,8 @@ const patience = 10 * time.Minute
 type Keeper struct {
 	// Progress, if set, is told of each epoch that is about to be read.
 	Progress func(step string, done, total int)
+	// Owners, if set before Learn, can also take an account from the pool for the epochs in which its policy has named that.
+	Owners Owners
 
 	store    store
 	chain    Chain

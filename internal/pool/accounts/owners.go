@@ -29,12 +29,17 @@ type Owners struct {
 	NoneBackdated bool
 }
 
+func (o Owners) isCustomers(account duty.Address) bool {
+	_, isNamed := o.Named[account]
+	return isNamed || slices.Contains(o.Customers, account)
+}
+
 // ErrUnknownOwner says that the payouts would have to guess whose account has got some fees.
 var ErrUnknownOwner = errors.New("nothing shows whose fee recipient has got these blocks' fees")
 
 // splitTerms begins a new term wherever a validator gains, changes or loses a fee recipient of its own, and notes those.
 // No sheet says who was paid, so the payouts tell by the term.
-// An account is the pool's while it is the pool's fee recipient. If it was that earlier, the
+// An account is the pool's while it is the pool's fee recipient, unless the owner says otherwise. If it was that earlier, the
 // log cannot tell the pool's former account from a customer's that the pool had named by mistake.
 func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 	var begins []duty.Epoch
@@ -52,6 +57,8 @@ func (r *Roll) splitTerms(v *Validator, its, pools []mandate.PoolPolicy) {
 		recipient, since := r.FeeRecipient(v, from), max(from, v.Joined)
 		var own, formerPools duty.Address
 		switch {
+		case r.owners.isCustomers(recipient):
+			own = recipient
 		case recipient == r.poolsRecipient(since):
 		case slices.ContainsFunc(begins, func(e duty.Epoch) bool { return e <= since && r.poolsRecipient(e) == recipient }):
 			formerPools = recipient

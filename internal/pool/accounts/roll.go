@@ -30,6 +30,8 @@ type Roll struct {
 	FeeRecipient func(*Validator, duty.Epoch) duty.Address
 	Policies     func(*Validator) []mandate.PoolPolicy // each that it has had; nil if none has changed
 	IzarKeys     coordinator.IzarKeyFinder
+
+	owners Owners // by which the terms were split
 }
 
 // Validator is one validator of a Roll.
@@ -147,7 +149,7 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 		return nil, cmp.Or(look.CheckCurrent(), errNoLog)
 	}
 	roll := &Roll{
-		Chain: head.Chain(), Until: until, Behind: look.CheckCurrent(), IzarKeys: look.IzarKeyFinder(),
+		Chain: head.Chain(), Until: until, Behind: look.CheckCurrent(), IzarKeys: look.IzarKeyFinder(), owners: k.Owners,
 		Validators: make([]Validator, final.ValidatorIDs), Operators: map[cluster.OperatorID]string{},
 		FeeRecipient: func(v *Validator, epoch duty.Epoch) duty.Address { return head.PolicyAt(v.ID, epoch).FeeRecipient },
 		Policies:     func(v *Validator) []mandate.PoolPolicy { return head.PolicyChanges(v.ID) },
@@ -157,6 +159,9 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 	}
 	var book customers.Book
 	book, roll.NoCustomers = look.Customers()
+	hasNamedCustomers := slices.ContainsFunc(head.PolicyChanges(manifest.Digest{}), func(p mandate.PoolPolicy) bool {
+		return k.Owners.isCustomers(p.Policy.FeeRecipient)
+	})
 	for v := range final.Validators() {
 		if v.Newest() == nil {
 			continue
@@ -166,7 +171,7 @@ func (k *Keeper) readRoll(look coordinator.Look) (*Roll, error) {
 		for _, generation := range v.Generations {
 			entry.Members = append(entry.Members, generation.Members)
 		}
-		if entry.Customers = book.Terms(v.ValidatorID); len(v.OwnPolicies) > 0 {
+		if entry.Customers = book.Terms(v.ValidatorID); len(v.OwnPolicies) > 0 || hasNamedCustomers {
 			roll.noteBackdatings(&entry, book[v.ValidatorID].Backdatings)
 			roll.splitTerms(&entry, head.PolicyChanges(v.ValidatorID), head.Policies)
 		}

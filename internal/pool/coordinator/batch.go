@@ -188,8 +188,9 @@ func (p *Pool) plannedAlready(sizes []int, named []cluster.OperatorID, options p
 		if !v.isOnTerms(terms) {
 			return false
 		}
-		if isBegun { // its customer may have changed since, and a barred member may have been replaced
-			return len(v.Members) == cmp.Or(len(named), size)
+		if isBegun { // it may have been sold since, and a barred member may have been replaced
+			isCustomers := options.Customer == "" || book.WasFirst(v.ID, customers.Canonical(options.Customer))
+			return isCustomers && len(v.Members) == cmp.Or(len(named), size)
 		}
 		isLeftOut := func(id cluster.OperatorID) bool { return slices.Contains(p.options.LeftOut, id) }
 		fits := len(named) == 0 && len(v.Members) == size || slices.Equal(v.Members, slices.Sorted(slices.Values(named)))

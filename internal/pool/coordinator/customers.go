@@ -15,7 +15,7 @@ func (l Look) Customers() (customers.Book, error) { return l.c.Customers() }
 
 // shareCustomers gives the folder and a shared store each other's customers, so that either can be lost.
 func (p *Pool) shareCustomers() {
-	if p.folder.Store.IsShared() {
+	if p.folder.SharesStore() && !p.folder.ReadOnly() && p.CheckHotKey() == nil {
 		_ = p.folder.UpdateCustomers(func(customers.Book) {}) // damaged customers fail a report, and must hold up no exit
 	}
 }

@@ -140,7 +140,8 @@ func (c *command) confirmRipe(choices ...ripeChoice) error {
 // confirmSoon waits for the chosen mandates whose delay is about to end, confirms them, and waits for finality.
 func (c *command) confirmSoon(chosen ripeChoice) error {
 	var ripe time.Time
-	for _, w := range filter(c.State().Waiting, chosen) {
+	awaited := filter(c.State().Waiting, chosen)
+	for _, w := range awaited {
 		if at := c.State().RipeAt(w); at.After(ripe) && time.Until(at) <= longestWait && c.log.HeadTime().Unix() > 0 {
 			ripe = at
 		}
@@ -157,7 +158,14 @@ func (c *command) confirmSoon(chosen ripeChoice) error {
 	if err := c.confirmRipe(chosen); err != nil {
 		return err
 	}
-	return c.settle()
+	if err := c.settle(); err != nil {
+		return err
+	}
+	logged, err := c.loggedMandates()
+	if err == nil && slices.ContainsFunc(awaited, func(w poolstate.Waiting) bool { return !logged[w.Digest] }) {
+		return errReorg // of an earlier run's record, during the wait
+	}
+	return err
 }
 
 // orderDelayed gives an order that may have to wait for the delay, unless it is in force, or waits already.
@@ -224,14 +232,25 @@ func (p *Pool) Cancel(ctx context.Context, ids []string) ([]report.WaitingMandat
 			return nil, fmt.Errorf("no mandate %.20q waits; `splitkey pool status` lists those that do", id)
 		}
 	}
-	chosen := filter(waiting, func(w report.WaitingMandate) bool {
+	isChosen := func(w report.WaitingMandate) bool {
 		return len(ids) == 0 || slices.ContainsFunc(ids, func(id string) bool { return strings.EqualFold(w.ID, id) })
-	})
+	}
+	chosen := filter(waiting, isChosen)
 	var wanted mandate.Mandate
 	for _, w := range chosen {
 		wanted.Cancel = append(wanted.Cancel, w.Mandate.Digest())
 	}
-	err := c.order(func() ([]mandate.Order, error) {
+	chain, err := p.log.Mandates()
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range chain { // an earlier run's cancellation may not be final yet
+		digest := m.Digest()
+		if p.State().Cancelled(digest) && !p.FinalState().Cancelled(digest) && isChosen(report.WaitingMandate{ID: fmt.Sprintf("%x", digest[:6])}) {
+			wanted.Cancel = append(wanted.Cancel, digest)
+		}
+	}
+	err = c.order(func() ([]mandate.Order, error) {
 		return []mandate.Order{{Cancel: slices.DeleteFunc(slices.Clone(wanted.Cancel), p.State().Cancelled)}}, nil
 	})
 	if err := c.complete([]mandate.Mandate{wanted}, err); err != nil {

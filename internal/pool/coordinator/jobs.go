@@ -47,6 +47,7 @@ func (c *command) finish(r *keyjob.Runner, err error) (*report.Outcome, error) {
 // conclude writes the deposits and the cluster file, and sums the command up. It waits for nothing.
 func (c *command) conclude(r *keyjob.Runner, err error) (*report.Outcome, error) {
 	c.Progress("saving", 0, len(r.Jobs()))
+	_ = c.folder.NoteTenures(r.Begun) // the next survey of those keys notes them too
 	unsigned := c.signDeposits(filter(r.Jobs(), func(j *keyjob.Job) bool { return j.Certificate != nil }))
 	outcome := r.Outcome()
 	// Only a validator's last job counts. An earlier one may have had the same deposit signed.

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -35,43 +34,73 @@ func (l Look) OpenedIn() (duty.Epoch, error) {
 }
 
 // Tenures tells take when each generation of some validators began, and whether that is settled.
-// Certificates are slow to fetch and to verify. So past the first validators, it goes by the members' word.
+// Certificates are slow to fetch and to verify. So past the first validators, it goes by the members' word and the
+// folder's notes, and looks up certificates only where those leave a guess.
 func (l Look) Tenures(validators []*poolstate.Validator, take func(position int, _ []survey.Tenure, isSettled bool)) error {
-	const mostCertified = 2000
 	if len(validators) == 0 {
 		return nil
 	}
-	noted := l.c.folder.Tenures()
-	tell := func(k *survey.Key) {
-		tenures, isSettled := k.Tenures()
-		for i, t := range tenures {
-			if note, isNoted := noted[k.Generation(t.Generation).Sharing]; isNoted && t.Guessed {
-				tenures[i] = survey.Tenure{Generation: t.Generation, From: note.From, Refused: note.Refused}
-			}
-		}
-		take(k.Position, tenures, isSettled)
-	}
-	first := min(len(validators), mostCertified)
-	keys, err := l.c.surveyed(validators[:first])
-	for _, k := range keys {
-		tell(k)
-	}
+	noted, atOnce := l.c.folder.Tenures(), min(l.c.AtOnce, mostCertified)
+	first := min(len(validators), atOnce)
+	certified := slices.Clone(validators[:first])
 	if rest := validators[first:]; len(rest) > 0 {
-		l.c.ask(func(conns *calls.Conns) { survey.Census(conns, slices.Values(rest), tell) })
+		l.c.ask(func(conns *calls.Conns) {
+			survey.Census(conns, slices.Values(rest), func(k *survey.Key) {
+				if tenures, isSettled := tenuresOf(k, noted); len(k.Generations) > 1 && mayLackOne(k, tenures) {
+					certified = append(certified, k.Validator)
+				} else {
+					take(k.Position, tenures, isSettled)
+				}
+			})
+		})
 	}
-	return cmp.Or(err, l.c.ctx.Err())
+	surveyedBefore := l.c.keys
+	for some := range slices.Chunk(certified, atOnce) {
+		keys, err := l.c.surveyed(some)
+		if err != nil {
+			return err
+		}
+		for _, k := range keys {
+			tenures, isSettled := tenuresOf(k, noted)
+			take(k.Position, tenures, isSettled)
+		}
+		l.c.keys = surveyedBefore // a large pool's certificates must not pile up
+	}
+	return l.c.ctx.Err()
 }
 
-// noteTenures saves what a survey shows of some keys' imports and stops.
+// mostCertified is how many validators' certificates a look holds at once.
+const mostCertified = 2000
+
+// mayLackOne reports whether a certificate could add to a key's tenures.
+func mayLackOne(k *survey.Key, tenures []survey.Tenure) bool {
+	return len(tenures) < len(k.Generations) || slices.ContainsFunc(tenures, func(t survey.Tenure) bool { return t.Guessed })
+}
+
+// tenuresOf is survey.Key.Tenures, with the folder's notes in the place of guesses.
+func tenuresOf(k *survey.Key, noted map[manifest.Digest]folder.Tenure) ([]survey.Tenure, bool) {
+	tenures, isSettled := k.Tenures()
+	for i, t := range tenures {
+		g := k.Generation(t.Generation)
+		note, isNoted := noted[g.Sharing]
+		if isNoted && t.Guessed {
+			tenures[i] = survey.Tenure{Generation: t.Generation, From: note.From, Refused: note.Refused}
+		}
+		if i > 0 {
+			tenures[i].From = max(tenures[i].From, tenures[i-1].From)
+		}
+		isSettled = isSettled || isNoted && g.Kind == poolstate.Reshare && t.Generation == k.Last() && note.From == tenures[i].From
+	}
+	return tenures, isSettled
+}
+
+// noteTenures saves what a survey shows of some keys' imports, resharings and stops. A key is surveyed before each move.
 func (p *Pool) noteTenures(keys survey.Snapshot) {
 	var notes []folder.Tenure
 	for _, k := range keys {
-		if !k.Imported() {
-			continue
-		}
 		tenures, isSettled := k.Tenures()
 		for i, t := range tenures {
-			if g := k.Generation(t.Generation); g.Kind != poolstate.Reshare && !t.Guessed && (isSettled || i < len(tenures)-1) {
+			if g := k.Generation(t.Generation); g.Kind != poolstate.Create && !t.Guessed && (isSettled || i < len(tenures)-1) {
 				notes = append(notes, folder.Tenure{Sharing: g.Sharing, From: t.From, Refused: t.Refused})
 			}
 		}

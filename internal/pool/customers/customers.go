@@ -111,6 +111,11 @@ func (h History) At(epoch duty.Epoch) string {
 // Latest returns the customer of a validator's last term, which may be yet to begin.
 func (b Book) Latest(validator manifest.Digest) string { return b.At(validator, ^duty.Epoch(0)) }
 
+// WasFirst reports whether a name is that of a validator's first customer, or was so before a correction.
+func (b Book) WasFirst(validator manifest.Digest, name string) bool {
+	return b.At(validator, 0) == name || slices.ContainsFunc(b[validator].Replaced, func(r Replaced) bool { return r.From == 0 && r.Name == name })
+}
+
 // With returns a validator's terms after it has gone to a customer from an epoch on. That ends each later term.
 func (b Book) With(validator manifest.Digest, term Term) []Term {
 	terms := slices.DeleteFunc(slices.Clone(b.Terms(validator)), func(t Term) bool { return t.From >= term.From })

@@ -2,11 +2,13 @@ package folder
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
+	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -48,10 +50,34 @@ func (s *signedCustomers) contents() []byte {
 	return codec.Marshal(&signedCustomers{Groups: s.Groups, AssumedUntil: s.AssumedUntil, Backdatings: s.Backdatings})
 }
 
+// seenFile has the customers that a command with no key and no lock has read in a shared store. That store may be restored.
+const seenFile = "customers.seen.cbor"
+
 // Customers returns what the folder and the store know together. hotKey is the one that the log names.
+// The folder keeps any news of a shared store, even if it is only read.
 func (f *Folder) Customers(hotKey manifest.Key) (customers.Book, error) {
-	book, _, err := f.readCustomers(hotKey)
+	book, copies, err := f.readCustomers(hotKey)
+	if err == nil && f.SharesStore() && copies.hasNews {
+		seen := f.signCustomers(book, manifest.ReaderKey(f.Pool))
+		_ = disk.Save(f.Path(seenFile), customersFormat.Encode(seen)) // a folder that we may not write to still gives reports
+	}
 	return book, err
+}
+
+// SharesStore reports whether other folders may write to the store.
+func (f *Folder) SharesStore() bool { return f.access.StoreURL != "" }
+
+func (f *Folder) signCustomers(book customers.Book, key ed25519.PrivateKey) *signedCustomers {
+	signed := &signedCustomers{Pool: f.Pool, Signer: manifest.KeyOf(key)}
+	signed.Groups, signed.AssumedUntil, signed.Backdatings = book.Groups()
+	signed.Signature = manifest.Sign(key, manifest.SignedDigest(customersFormat, *signed))
+	return signed
+}
+
+// customersCopies are nil if they are missing, or do not count.
+type customersCopies struct {
+	filed, seen, stored *signedCustomers
+	hasNews             bool // the store has changes that the folder lacks
 }
 
 // ErrForeignCustomers says that the store has later customers than the folder, and that the hot key has not signed them.
@@ -59,17 +85,21 @@ var ErrForeignCustomers = errors.New("the store's customers were edited, or are 
 	"this folder has no " + CustomersFile + " with their changes: " +
 	"copy that from a folder that has it, or run `splitkey pool settings apply`")
 
-// readCustomers also returns both copies. One that is missing, or does not count, is nil.
+// readCustomers also returns the copies.
 // A store that is not shared gets no change before the file does, so a file that is behind it was restored.
 // That file then counts for the validators that it lists.
-func (f *Folder) readCustomers(hotKey manifest.Key) (customers.Book, [2]*signedCustomers, error) {
-	filed, fileErr := f.filedCustomers()
+func (f *Folder) readCustomers(hotKey manifest.Key) (customers.Book, customersCopies, error) {
+	seen, seenErr := f.filedCustomers(seenFile) // first, since a writer removes it after it has saved the other
+	filed, fileErr := f.filedCustomers(CustomersFile)
 	stored, storeErr := store.LatestDocument(f.Store, customersFormat)
-	book, err := customers.Book{}, errors.Join(fileErr, storeErr)
+	book, err := customers.Book{}, errors.Join(fileErr, seenErr, storeErr)
 	if filed != nil {
 		book = filed.book()
 	}
-	isNeeded := filed == nil || f.Store.IsShared()
+	if seen != nil {
+		book.Merge(seen.book())
+	}
+	isNeeded, hasNews := filed == nil || f.SharesStore(), false
 	switch {
 	case err != nil || stored == nil:
 	case stored.Signer != hotKey || !stored.isWhole(f.Pool):
@@ -78,17 +108,20 @@ func (f *Folder) readCustomers(hotKey manifest.Key) (customers.Book, [2]*signedC
 		}
 		stored = nil
 	case isNeeded:
+		before := maps.Clone(book)
 		book.Merge(stored.book())
+		hasNews = !maps.EqualFunc(before, book, func(a, b customers.Entry) bool { return a.Changed == b.Changed && slices.Equal(a.Terms, b.Terms) })
 	default:
+		ours := book
 		book = stored.book()
-		maps.Copy(book, filed.book())
+		maps.Copy(book, ours)
 	}
-	return book, [2]*signedCustomers{filed, stored}, err
+	return book, customersCopies{filed, seen, stored, hasNews}, err
 }
 
 // filedCustomers takes any signer, since the file outlasts a lost hot key. Its signature only shows damage.
-func (f *Folder) filedCustomers() (*signedCustomers, error) {
-	data, err := os.ReadFile(f.Path(CustomersFile))
+func (f *Folder) filedCustomers(name string) (*signedCustomers, error) {
+	data, err := os.ReadFile(f.Path(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -98,7 +131,7 @@ func (f *Folder) filedCustomers() (*signedCustomers, error) {
 	if err != nil || !filed.isWhole(f.Pool) {
 		return nil, fmt.Errorf("%s is damaged, or is another pool's: move it away to go by the store's copy. "+
 			"Restore it only if the store is lost too, since a backup undoes each later sale",
-			f.Path(CustomersFile))
+			f.Path(name))
 	}
 	return filed, nil
 }
@@ -121,7 +154,7 @@ func (f *Folder) updateCustomers(signer manifest.Key, replacesForeign bool, chan
 	if err != nil && !isForeign {
 		return err
 	}
-	if stored := copies[1]; stored != nil && book.IsBehind(stored.book()) { // no other copy has what a restored file undoes
+	if stored := copies.stored; stored != nil && book.IsBehind(stored.book()) { // no other copy has what a restored file undoes
 		if err := disk.Save(f.Path(CustomersFile+".undone"), customersFormat.Encode(stored)); err != nil {
 			return err
 		}
@@ -129,25 +162,26 @@ func (f *Folder) updateCustomers(signer manifest.Key, replacesForeign bool, chan
 	if change(book); len(book) == 0 {
 		return nil
 	}
-	next := signedCustomers{Pool: f.Pool, Signer: manifest.KeyOf(f.hotKey)}
-	next.Groups, next.AssumedUntil, next.Backdatings = book.Groups()
+	next := f.signCustomers(book, f.hotKey)
 	isCurrent := func(one *signedCustomers) bool {
 		return one != nil && one.Signer == next.Signer && bytes.Equal(one.contents(), next.contents())
 	}
-	if isCurrent(copies[0]) && isCurrent(copies[1]) {
+	if isCurrent(copies.filed) && isCurrent(copies.stored) && copies.seen == nil {
 		return nil
 	}
-	next.Signature = manifest.Sign(f.hotKey, manifest.SignedDigest(customersFormat, next))
-	if err := disk.Save(f.Path(CustomersFile), customersFormat.Encode(&next)); err != nil || isForeign && !replacesForeign {
+	if err := disk.Save(f.Path(CustomersFile), customersFormat.Encode(next)); err != nil {
 		return err
 	}
-	return store.SaveDocument(f.Store, customersFormat, &next)
+	if err := os.RemoveAll(f.Path(seenFile)); err != nil || isForeign && !replacesForeign {
+		return err
+	}
+	return store.SaveDocument(f.Store, customersFormat, next)
 }
 
 // handOverCustomers has a new hot key sign the store's customers, if the former key has signed them.
 func (f *Folder) handOverCustomers(former manifest.Key) error {
 	_, copies, err := f.readCustomers(former)
-	if isOwed := err == nil && copies[1] != nil; !isOwed { // damaged customers must not keep a stolen key in force
+	if isOwed := err == nil && copies.stored != nil; !isOwed { // damaged customers must not keep a stolen key in force
 		return nil
 	}
 	return f.updateCustomers(former, false, func(customers.Book) {})

@@ -55,5 +55,5 @@ func (n *Notes) Ordered(digest manifest.Digest) bool {
 	if n.ordered == nil {
 		n.ordered = n.folder.orderedHere()
 	}
-	return n.ordered[digest] || n.folder.access.StoreURL == "" && n.plans[digest]
+	return n.ordered[digest] || !n.folder.SharesStore() && n.plans[digest]
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 )
 
-// The log says neither whether an import passed its check, nor when a stop took effect. The members of a key that has
-// left may be gone before the accounts ask them, so each command notes what it has heard.
+// The log says neither whether an import passed its check, nor when a resharing or a stop took effect. The members and
+// the store drop older certificates, and the store may be lost. So each command notes what it has heard.
 
 const tenuresFile = "tenures.cbor"
 
@@ -24,9 +24,9 @@ type notedTenures struct {
 	Checksum manifest.Digest `codec:"2,checksum"` // the record's hash, with zeros here
 }
 
-// Tenure is what came of an import or a stop.
+// Tenure is what came of an import, a resharing or a stop.
 type Tenure struct {
-	Sharing manifest.Digest `codec:"1,sharing_digest"` // the import's or the stop's
+	Sharing manifest.Digest `codec:"1,sharing_digest"` // its generation's
 	From    duty.Epoch      `codec:"2,from_epoch"`     // in which it took effect
 	Refused bool            `codec:"3,refused"`        // the members found the key live elsewhere
 }
@@ -52,7 +52,10 @@ func (f *Folder) NoteTenures(tenures []Tenure) error {
 	if len(tenures) == 0 || f.ReadOnly() {
 		return nil
 	}
-	noted := f.Tenures()
+	if f.tenures == nil {
+		f.tenures = f.Tenures()
+	}
+	noted := f.tenures
 	if !slices.ContainsFunc(tenures, func(t Tenure) bool { return noted[t.Sharing] != t }) {
 		return nil
 	}
@@ -60,5 +63,9 @@ func (f *Folder) NoteTenures(tenures []Tenure) error {
 		noted[t.Sharing] = t
 	}
 	all := slices.SortedFunc(maps.Values(noted), func(a, b Tenure) int { return bytes.Compare(a.Sharing[:], b.Sharing[:]) })
-	return disk.Save(f.Path(tenuresFile), tenuresFormat.Encode(&notedTenures{all, checksumOf(all)}))
+	err := disk.Save(f.Path(tenuresFile), tenuresFormat.Encode(&notedTenures{all, checksumOf(all)}))
+	if err != nil {
+		f.tenures = nil // so that the next call tries again
+	}
+	return err
 }

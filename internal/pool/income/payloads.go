@@ -45,6 +45,9 @@ func (v valuer) value(ctx context.Context, consensus *Epoch) (valuation, error) 
 	if err != nil {
 		return valuation{}, err
 	}
+	if len(answers) == 1 && len(v.Executions) > 1 {
+		return answers[0].value, answers[0].value.checkAlone(ctx)
+	}
 	return settleValues(ctx, answers)
 }
 

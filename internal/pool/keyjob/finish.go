@@ -16,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/pool/calls"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -154,6 +155,9 @@ func (r *Runner) look(ctx context.Context, jobs []*Job, began time.Time, round i
 	for _, j := range lacking {
 		if j.Certificate != nil {
 			found = append(found, j.Certificate)
+		}
+		if j.Certificate != nil && j.Kind == poolstate.Reshare {
+			r.Begun = append(r.Begun, folder.Tenure{Sharing: j.Certificate.Digest(), From: j.Certificate.LowWatermark.Target})
 		}
 	}
 	for _, c := range found {

@@ -67,6 +67,8 @@ type Runner struct {
 	// If more than AtOnce jobs wait for their certificates, those that are Done go to Retire, and then lose theirs.
 	AtOnce int
 	Retire func([]*Job) error
+	// Begun has the resharings whose certificates have come, for the folder to note.
+	Begun []folder.Tenure
 
 	done, total int
 	awaited     int        // of the command's records, those that the operators have had time for

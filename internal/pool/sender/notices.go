@@ -46,7 +46,7 @@ func hasTakenEffect(state *poolstate.State, m *mandate.Mandate) bool {
 
 // note adds the notices among some records to the notebook.
 func (s *Sender) note(sealed []anchor.Append, records []*Record) error {
-	if !slices.ContainsFunc(records, func(r *Record) bool { return isDefence(r.entry) }) {
+	if !slices.ContainsFunc(records, func(r *Record) bool { return r.isNotice }) {
 		return nil
 	}
 	noted, err := s.Notebook.Notices()
@@ -54,7 +54,7 @@ func (s *Sender) note(sealed []anchor.Append, records []*Record) error {
 		return err
 	}
 	for i, record := range sealed {
-		if isDefence(records[i].entry) && !slices.ContainsFunc(noted, func(n folder.Notice) bool { return bytes.Equal(n.Body, record.Body) }) {
+		if records[i].isNotice && !slices.ContainsFunc(noted, func(n folder.Notice) bool { return bytes.Equal(n.Body, record.Body) }) {
 			noted = append(noted, folder.Notice{Seal: record.Seal, Body: record.Body})
 		}
 	}

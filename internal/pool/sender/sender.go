@@ -95,6 +95,7 @@ type Record struct {
 	sends   int
 	// isNeedless says that another transaction of the account has done the work of this record, which was then not sent.
 	isNeedless bool
+	isNotice   bool
 	voidAt     uint64 // the number of a void copy, since which it was sent again
 }
 
@@ -243,7 +244,7 @@ func (s *Sender) try(sealed []anchor.Append) (records []*Record, _ error) {
 			return nil, err
 		}
 		records = append(records, &Record{
-			entry: entry, call: record.Call(), standIn: standIn(record),
+			entry: entry, isNotice: isDefence(entry), call: record.Call(), standIn: standIn(record),
 			body: sha256.Sum256(record.Body), seal: record.Seal, after: s.Log.Final().Records, hotKey: s.Log.Head().HotKey,
 		})
 	}
@@ -371,11 +372,11 @@ func (s *Sender) HasUnsettled() bool {
 }
 
 // LastImpliesEarlier reports whether the command's last record counts, and so shows that the mandates by which it was drafted
-// count too. A mandate's second record shows that of no later mandate.
+// count too. A mandate's second record shows that of no later mandate, and a notice of none at all.
 func (s *Sender) LastImpliesEarlier() bool {
 	if !s.HasSent() {
 		return false
 	}
 	last := s.records[len(s.records)-1]
-	return last.Err == nil && !last.isNeedless && last.entry.Confirm == nil
+	return last.Err == nil && !last.isNeedless && last.entry.Confirm == nil && !last.isNotice
 }

@@ -36,7 +36,7 @@ func (s *Sender) open() []*Record {
 			break
 		}
 		s.wallet.Release(r.pending)
-		*r = Record{Err: r.Err, entry: &poolstate.Entry{Confirm: r.entry.Confirm}}
+		*r = Record{Err: r.Err, isNotice: r.isNotice, entry: &poolstate.Entry{Confirm: r.entry.Confirm}}
 	}
 	return s.records[s.settled:]
 }

@@ -165,9 +165,6 @@ func (s *Store) MarkUpgraded() error {
 // Close closes the database.
 func (s *Store) Close() error { return s.db.close() }
 
-// IsShared reports whether other folders may use the store too.
-func (s *Store) IsShared() bool { return s.remote }
-
 // NoteFalse counts records that the caller has passed over, since they fail their checks.
 func (s *Store) NoteFalse(records int) { s.unsound += records }
 

@@ -1,0 +1,87 @@
+package virtual_test
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"strconv"
+	"testing"
+
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/devnet"
+	"github.com/splitkey/splitkey/internal/lab/reconcile"
+	"github.com/splitkey/splitkey/internal/lab/virtual"
+	"github.com/splitkey/splitkey/internal/pool/accounts"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/report"
+)
+
+func TestAWrongNodesFigureIsNotBookedWhileTheSoundOneFails(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: ownEveryBlock}, func(n *virtual.Network) {
+		var doubled any
+		wrong := n.Pool.AddSpare()
+		wrong.Use(editCall("eth_getBlockReceipts", func(answer virtual.Object) {
+			for _, receipt := range answer["result"].([]any) {
+				if receipt := receipt.(virtual.Object); doubled == nil || doubled == receipt["blockNumber"] {
+					price := must(strconv.ParseUint(receipt["effectiveGasPrice"].(string), 0, 64))
+					doubled, receipt["effectiveGasPrice"] = receipt["blockNumber"], fmt.Sprintf("%#x", 2*price)
+				}
+			}
+		}))
+		n.RunTo(31)
+		epoch := epochAt(n, 8)
+		p, node := n.Pool.Onlooker()
+		defer func() { must(0, p.Close()) }()
+		must(0, devnet.ConnectExecution(p, n.Pool.Seams().Sockets, wrong.URL))
+		p.Executions = append(p.Executions, p.Execution)
+		must(0, devnet.ConnectExecution(p, n.Pool.Seams().Sockets, n.Pool.Node.URL))
+		book := func(dir string) *accounts.Report {
+			keeper := accounts.Open(dir, p, node)
+			must(0, keeper.Learn(must(p.Look(n.T.Context()))))
+			return must(keeper.Report(n.T.Context(), epochQuery(accounts.ByValidator, epoch, epoch)))
+		}
+		for _, method := range []string{"eth_getBalance", "eth_getBlockReceipts"} {
+			lift := n.Pool.Node.Use(editCall(method, func(answer virtual.Object) {
+				answer["result"], answer["error"] = nil, virtual.Object{"code": -32005, "message": "rate limit exceeded"}
+			}))
+			dir := n.T.TempDir()
+			book(dir)
+			lift()
+			r := book(dir)
+			if err := reconcile.Check(r, must(n.Lab.Books(n.T.Context(), epoch, epoch))); err != nil || r.Err() != nil || doubled == nil {
+				n.T.Errorf("after %s has failed: %v, %v", method, err, r.Err())
+			}
+		}
+	})
+}
+
+func TestPayoutsTakeOffACustomersAccountThatThePoolsPolicyHasNamed(t *testing.T) {
+	t.Parallel()
+	scenario := `{validators: 2, slots: 72, slots_per_epoch: 4, own_blocks: true, proposal_share: 1}`
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		named := duty.Address{0x44}
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			_, err := p.SetPolicy(ctx, 0, func(policy *manifest.Policy) { policy.FeeRecipient = named })
+			return &report.Outcome{}, err
+		})
+		n.RunTo(71)
+		p, node := n.Pool.Onlooker()
+		defer func() { must(0, p.Close()) }()
+		keeper := accounts.Open(n.T.TempDir(), p, node)
+		keeper.Owners.Customers = []duty.Address{named}
+		must(0, keeper.Learn(must(p.Look(n.T.Context()))))
+		r := must(keeper.Report(n.T.Context(), accounts.Query{By: accounts.ByCustomer, From: new(epochAt(n, 0))}))
+		var direct int64
+		for _, p := range must(n.Lab.Books(n.T.Context(), r.From, r.To)).Proposals {
+			if p.FeeRecipient == named {
+				direct += new(big.Int).Div(p.Wei, big.NewInt(1e9)).Int64()
+			}
+		}
+		r.Owners = keeper.Owners
+		if due := must(r.Payouts(accounts.Fees{})).Rows[0]; direct == 0 || direct == r.Total.Figures.Execution() || due.OwnRecipient != direct {
+			n.T.Errorf("the chain has sent the customer %d gwei; the payouts have %+v", direct, due)
+		}
+	})
+}
