@@ -109,6 +109,27 @@ func (f Fetch) From(ctx context.Context, call func() (*keyapi.Conn, error)) erro
 	}
 }
 
+// Entries returns some entries of one member's table, unchecked. It closes the connection.
+func (f Fetch) Entries(ctx context.Context, raw *keyapi.Conn, first uint32, count int) ([]byte, error) {
+	defer raw.Close() //nolint:errcheck // we only read
+	if raw.Version < keyapi.ProbesVersion {
+		return nil, errors.New("its release sends only whole tables")
+	}
+	ctx, cancel := context.WithTimeout(ctx, pieceTime)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	rest := keyapi.TableRest{Validator: f.Certificate.Charter.Validator, From: uint64(first) * txmss.EntrySize}
+	result, err := keyapi.FetchTableFrom.AskOne(raw, rest, pieceTime)
+	if err := cmp.Or(err, result.Err(), raw.SetDeadline(time.Time{})); err != nil {
+		return nil, err
+	}
+	conn := f.Uplink.NewConn(raw, 1)
+	defer conn.Close()
+	entries := make([]byte, count*txmss.EntrySize)
+	_, err = io.ReadFull(conn.Download(0), entries)
+	return entries, err
+}
+
 // over closes the connection.
 func (f Fetch) over(ctx context.Context, raw *keyapi.Conn) (err error) {
 	defer raw.Close() //nolint:errcheck // we only read

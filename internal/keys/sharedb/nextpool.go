@@ -42,8 +42,8 @@ func (v ValidatorShares) HasLeft(pool manifest.Digest) bool {
 // checkMayGoTo fails unless a validator may make way for another pool's sharing of its key.
 func (v ValidatorShares) checkMayGoTo(next *manifest.Sharing) error {
 	// One who has left a key may never hear of its stop, and then knows no less than one who never had it.
-	// Only a first import is held against the logs of our other pools.
-	hasLeft := !v.Held() && next.Generation == 0
+	// The dealing is held against the logs of our other pools.
+	hasLeft := !v.Held()
 	switch {
 	case !v.Newest().IsStop() && !hasLeft || v.Newest().Pool == next.Pool || !next.Imported() || v.HasLeft(next.Pool):
 		return errors.New("we serve this key as another validator")

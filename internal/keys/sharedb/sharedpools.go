@@ -21,17 +21,17 @@ func (c *Contents) SharedPools() map[cluster.OperatorID][]manifest.Digest {
 	return pools
 }
 
-// HasShareOf reports whether we hold a share of one of a pool's validators.
+// HasShareOf reports whether we hold a certified share of one of a pool's validators, or a part of its leanXMSS key.
 func (c *Contents) HasShareOf(pool manifest.Digest) bool {
 	for _, v := range c.Validators.Scan {
-		if newest := v.Newest(); newest.Pool == pool && newest.Share != nil {
+		if newest := v.Newest(); newest.Pool == pool && (v.Held() || v.Izar != nil) {
 			return true
 		}
 	}
 	return false
 }
 
-// HeldPools returns each pool for which HasShareOf holds.
+// HeldPools returns each pool of one of whose validators we hold the newest share.
 func (c *Contents) HeldPools() map[manifest.Digest]bool {
 	pools := map[manifest.Digest]bool{}
 	for _, v := range c.Validators.Scan {

@@ -58,7 +58,8 @@ func (s *Sessions) finish(choice keyapi.Choice) (p sharedb.PendingShare, err err
 		return p, err
 	}
 	err = manifest.CheckValidatorID(p.ValidatorID, p.PublicKey, p.Imported())
-	if err == nil && p.Import && p.Generation == 0 {
+	held, known := s.dealer.ShareDB.Contents().Validators.Find(p.PublicKey)
+	if err == nil && (p.Import && p.Generation == 0 || known && held.Newest().Pool != s.pool) {
 		err = s.dealer.CheckNoOtherPoolHas(s.pool, p.PublicKey)
 	}
 	return p, err

@@ -21,6 +21,8 @@ type Logs interface {
 	CheckDefinitions() error
 	// Final returns what a pool's final records fold to, or nil if that is not known.
 	Final(pool manifest.Digest) *poolstate.State
+	// FinalEvenIfStopped is Final, also for a pool that we have stopped serving, and of which we still have a secret.
+	FinalEvenIfStopped(pool manifest.Digest) *poolstate.State
 	// Head is Final for all records up to our node's head.
 	Head(pool manifest.Digest) *poolstate.State
 	// HeadEpoch returns the epoch of the block of the latest head that was read since the start.

@@ -86,6 +86,8 @@ func (m *member) Final(pool manifest.Digest) *poolstate.State {
 	return m.before(pool, reach)
 }
 
+func (m *member) FinalEvenIfStopped(pool manifest.Digest) *poolstate.State { return m.Final(pool) }
+
 func (m *member) Head(pool manifest.Digest) *poolstate.State {
 	head, _ := m.HeadEpoch(pool)
 	return m.before(pool, head+1)

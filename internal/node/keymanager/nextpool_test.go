@@ -83,3 +83,22 @@ func TestALeaverTakesAKeyOfWhoseStopItNeverHeard(t *testing.T) {
 		p.refused("as another validator", p.op[5].stored().CheckFits(&sharing))
 	})
 }
+
+// Member 1 has left the key and its first pool, and so never hears of the stop.
+func TestALeaverGetsASeatByAResharingInTheNextPool(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		other, old := p.newPool("other", p.op[1], p.op[2], p.op[5], p.op[6], p.op[7]), p.imported()
+		next := p.reshare(old, 2, 3, 4, 5)
+		p.listenUntil(next.first+1, 1, 2, 3, 4, 5)
+		p.stopServing(1)
+		next.whole = old.whole
+		stop := p.logStop(next)
+		p.listenUntil(stop.first+1, 2, 3, 4, 5)
+		again := other.logImport(old.whole, duty.Watermark{}, 2, 5, 6, 7)
+		other.listenUntil(p.epoch()+8, 2, 5, 6, 7)
+		moved := other.reshare(again, 1, 5, 6, 7)
+		if other.listenUntil(moved.first+1, 1); !p.op[1].signs(moved) {
+			p.Error("member 1 does not sign for the next pool")
+		}
+	})
+}

@@ -9,8 +9,8 @@ import (
 )
 
 // An operator that has stopped serving a pool still does duties with its shares. Its own start check and its peers'
-// need its view for those, so it reads that pool's log for as long as it has a share. Nothing else acts on that log,
-// but for its opening, which carries the shares of an old log.
+// need its view for those, so it reads that pool's log for as long as it has a secret of it. That log also backs the
+// certificates by which it leaves, and so erases those secrets. Nothing else acts on it, but for its opening.
 
 // WithStopped is a Keeper whose Pools and Head also have the stopped pools.
 type WithStopped struct{ *Keeper }
@@ -26,7 +26,15 @@ func (k WithStopped) Head(id manifest.Digest) *poolstate.State {
 	return nil
 }
 
-// FinalOfAny is Final for a served or a stopped pool. It gives the pool's files a moment to load.
+// FinalEvenIfStopped is Final for any of those pools.
+func (k *Keeper) FinalEvenIfStopped(id manifest.Digest) *poolstate.State {
+	if r := k.linkedReadingsOf(id); r != nil {
+		return r.final.state
+	}
+	return nil
+}
+
+// FinalOfAny is FinalEvenIfStopped, but gives the pool's files a moment to load.
 func (k *Keeper) FinalOfAny(id manifest.Digest) *poolstate.State {
 	if p := k.linkedPools()[id]; p != nil {
 		if r := p.brief(); r != nil {

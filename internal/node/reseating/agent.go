@@ -149,8 +149,12 @@ func (a *Agent) review(ctx context.Context) {
 		return
 	}
 	wait.Signal(a.tablesWoken)
-	for _, pool := range a.Logs.Pools() {
-		log := a.Logs.Final(pool)
+	pools := map[manifest.Digest]bool{}
+	for validatorID := range validatorIDs {
+		pools[validatorID.Pool] = true
+	}
+	for pool := range pools {
+		log := a.Logs.FinalEvenIfStopped(pool)
 		find := func() (keys []*key) {
 			for validatorID := range validatorIDs {
 				if validatorID.Pool != pool {

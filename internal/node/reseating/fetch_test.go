@@ -19,6 +19,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/memdisk"
 	"github.com/splitkey/splitkey/internal/lab/testpool"
 	"github.com/splitkey/splitkey/internal/node/keyenv"
+	"github.com/splitkey/splitkey/internal/node/logkeeper"
 )
 
 // move is a key that operators 1 to 4 have made, and whose log has given operator 4's seat to operator 5.
@@ -232,6 +233,7 @@ func TestNoKeyFillsANewcomersDiskOrTakesItsProcessorForDays(t *testing.T) {
 	if a.tables.CheckRoom(math.MaxUint32*txmss.EntrySize) == nil {
 		t.Skip("this disk has room for 27 TB")
 	}
+	a.Logs = logkeeper.New(logkeeper.Config{Folder: t.TempDir()})
 	if err := a.fetchTable(t.Context(), sharedb.ValidatorID{}, h); err == nil || !strings.Contains(err.Error(), "GB free") {
 		t.Errorf("a table of 27 TB gave the error %v", err)
 	}

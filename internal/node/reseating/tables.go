@@ -1,18 +1,20 @@
 package reseating
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/txmss"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/base/xmss"
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/ceremony"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -95,34 +97,56 @@ func (a *Agent) keepTable(ctx context.Context, validatorID sharedb.ValidatorID, 
 	a.Log.Info("another member has sent us the table of a leanXMSS key", "path", a.tables.TablePath(h.Certificate.Key))
 }
 
+// fetchTable takes the cheapest way: a copy that an earlier process has fetched, the damaged entries, or a whole table.
 func (a *Agent) fetchTable(ctx context.Context, validatorID sharedb.ValidatorID, h *izarkey.Holding) error {
 	fetch := ceremony.Fetch{Certificate: &h.Certificate, Path: a.tables.FetchPath(h.Certificate.Key), Uplink: a.uplink}
-	if err := a.tables.CheckRoom(fetch.Lacking()); err != nil {
-		return err
+	if _, err := os.Stat(fetch.Path); err == nil {
+		err := a.tables.Install(h, fetch.Path, nil)
+		if !errors.Is(err, izarkey.ErrOtherTable) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
+		}
+		if err := os.Remove(fetch.Path); err != nil {
+			return err
+		}
 	}
-	log := a.Logs.Final(validatorID.Pool)
-	if log == nil {
-		return keyenv.ErrNoLog
+	members, sources, err := a.sourcesOf(ctx, validatorID, h)
+	if err == nil && a.patchTable(ctx, h, sources) == nil {
+		return nil
 	}
-	lineups, err := h.Certificate.Lineups(log, log.Validator(validatorID.Number))
-	if err != nil {
+	if err := cmp.Or(a.tables.CheckRoom(fetch.Lacking()), err); err != nil {
 		return err
 	}
 	if _, err := disk.OS(string(a.tables)); err != nil {
 		return err
 	}
-	for _, seat := range rand.Perm(txmss.Members) {
-		member := lineups.Newest().Members[seat]
-		if member.Identity == a.self {
-			continue
-		}
-		failure := fetch.From(ctx, func() (*keyapi.Conn, error) { return a.Logs.Call(ctx, log.Pool, log.Operators[member.ID]) })
+	for _, i := range rand.Perm(len(sources)) {
+		failure := fetch.From(ctx, sources[i])
 		if failure == nil {
 			return a.tables.Install(h, fetch.Path, nil)
 		}
-		err = fmt.Errorf("operator %d: %w", member.ID, failure)
+		err = fmt.Errorf("operator %d: %w", members[i], failure)
 	}
-	return err
+	return fmt.Errorf("%w; if none has a sound table, copy the pool's izar/*.table here", err)
+}
+
+func (a *Agent) sourcesOf(
+	ctx context.Context, validatorID sharedb.ValidatorID, h *izarkey.Holding,
+) (members []cluster.OperatorID, sources []source, _ error) {
+	log := a.Logs.FinalEvenIfStopped(validatorID.Pool)
+	if log == nil {
+		return nil, nil, keyenv.ErrNoLog
+	}
+	lineups, err := h.Certificate.Lineups(log, log.Validator(validatorID.Number))
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, member := range lineups.Newest().Members {
+		if member.Identity != a.self {
+			members = append(members, member.ID)
+			sources = append(sources, func() (*keyapi.Conn, error) { return a.Logs.Call(ctx, log.Pool, log.Operators[member.ID]) })
+		}
+	}
+	return members, sources, nil
 }
 
 // removeErased deletes the files of the keys that this process has erased from the vault. It leaves any other stray

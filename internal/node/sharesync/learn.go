@@ -31,7 +31,7 @@ func (y *Syncer) Learn(
 				cert.Records = append(cert.Records, laterRecords(&cert.Sharing)...)
 			}
 			if c.Learn(cert, beforeGenesis) {
-				if final := y.Logs.Final(cert.Pool); final != nil {
+				if final := y.Logs.FinalEvenIfStopped(cert.Pool); final != nil {
 					c.AdvanceIzarKey(final, cert.ValidatorID)
 				}
 				changed = true
@@ -73,7 +73,7 @@ func (y *Syncer) sortByLog(all []*manifest.Certificate) (backed []sharedb.Backed
 // logOf reads the reach first, so that the final state is at least as far.
 func (y *Syncer) logOf(pool manifest.Digest) sharedb.Log {
 	reach, _ := y.Logs.Reach(pool)
-	return sharedb.Log{Reach: reach, Final: y.Logs.Final(pool), Head: y.Logs.Head(pool)}
+	return sharedb.Log{Reach: reach, Final: y.Logs.FinalEvenIfStopped(pool), Head: y.Logs.Head(pool)}
 }
 
 // followed is what came of our last look at one pool's log.
