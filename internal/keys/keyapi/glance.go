@@ -69,7 +69,7 @@ func (h *Holding) looksLike(look Holding) bool {
 		}
 	}
 	return flags(h) == flags(&look) && h.NewestFrom == look.NewestFrom && slices.Equal(h.EndedChecks, look.EndedChecks) &&
-		isSame(h.SigningLimit, look.SigningLimit) && isSame(h.Stored, look.Stored)
+		isSame(h.SigningLimit, look.SigningLimit) && isSame(h.Stored, look.Stored) && h.HeldUntil == look.HeldUntil
 }
 
 func isSame(a, b *duty.Watermark) bool { return a == b || a != nil && b != nil && *a == *b }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
@@ -50,4 +51,28 @@ func TestAMemberThatComesLateToACheckKnowsItsCommitteesVotes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBothStatusesNameAHistoryWhoseImportAReorgHasDropped(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, oneImport(), func(n *virtual.Network) {
+		n.RunTo(0.7)
+		secret := keyOnTheChain(n)
+		n.Pool.Do(importWith(secret, duty.Watermark{}))
+		runEpochs(n, 3)
+		ahead := n.Epoch() + 500
+		n.Pool.DieAtSwitch(importWith(secret, duty.Watermark{Target: ahead}))
+		n.RunTo(n.Now() + 2)
+		if n.Ledger.Reorg(100, true); n.Pool.Log().Validator(manifest.ImportID(secret.PublicKey())).NextGeneration() != 1 {
+			n.T.Fatal("the reorg has not dropped the import")
+		}
+		runEpochs(n, 3)
+		for _, v := range summary(n).Validators {
+			if v.PublicKey == secret.PublicKey() && (v.FromEpoch != ahead || v.HeldUntil != ahead) {
+				n.T.Errorf("the key is held until epoch %d, and the pool says %+v", ahead, v)
+			}
+		}
+		expectPoolsCases(n, "held_by_history", 4)
+		expectIzarConcern(n, 1, "held_by_history")
+	})
 }

@@ -28,8 +28,8 @@ func (k WithStopped) Head(id manifest.Digest) *poolstate.State {
 
 // FinalEvenIfStopped is Final for any of those pools.
 func (k *Keeper) FinalEvenIfStopped(id manifest.Digest) *poolstate.State {
-	if r := k.linkedReadingsOf(id); r != nil {
-		return r.final.state
+	if published := k.linkedReadingsOf(id); published != nil {
+		return published.final.state
 	}
 	return nil
 }

@@ -83,6 +83,9 @@ var catalogue = []check{
 	// Some validators have reached their signing limit here, and we have no certificate of their next generation. They may
 	// have stopped: ask the pool to run `pool resume`.
 	{name: "handover_open", severity: warning, find: handoverOpen},
+	// A key was imported again with a history or a first epoch that lies ahead, so we do not sign for it until then.
+	// That holds even if a reorg has dropped the import.
+	{name: "held_by_history", severity: warning, find: heldByHistory},
 	// Its last reading of a pool's log has failed, so that pool's validators cannot be moved, and a restart can hold them
 	// up. As a rule the execution node is at fault. The fix says which cause it is.
 	{name: "pool_log_unread", severity: warning, find: poolLogUnread, beforeChain: true},

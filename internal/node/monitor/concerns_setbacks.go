@@ -60,6 +60,12 @@ func (s Snapshot) setbacks() (disputes, droughts [][]cluster.OperatorID) {
 	return slices.DeleteFunc(disputes, hasEnded), slices.DeleteFunc(droughts, hasEnded)
 }
 
+func heldByHistory(r *review) []Concern {
+	const fix = "Wait: `splitkey pool status` names the epoch. Nothing takes a history back."
+	return when(r.HeldByHistory > 0, fix, "%s not sign here until the chain has passed the history of a later import",
+		counted(r.HeldByHistory, "validator does", "validators do"))
+}
+
 func handoverOpen(r *review) []Concern {
 	const fix = "Ask the pool to look at `splitkey pool status`, and to run `splitkey pool resume`."
 	return when(r.OpenHandovers > 0, fix, "%s stopped here after a handover, and nothing shows that new members sign",

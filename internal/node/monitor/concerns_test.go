@@ -147,6 +147,7 @@ var snapshotFaults = []snapshotFault{
 	{"izar_key_at_risk", 0, func(f *fixed) { f.IzarKeys = []keymanager.IzarTrouble{{OfPeers: true, Why: "operators [2] answer"}} }},
 	{"izar_misregistered", 0, func(f *fixed) { f.Misregistered = []string{"validator 1 has registered another VRF root"} }},
 	{"izar_key_renewal", 0, func(f *fixed) { f.IzarKeys = []keymanager.IzarTrouble{{Renew: true, Why: "it runs out"}} }},
+	{"held_by_history", 0, func(f *fixed) { f.HeldByHistory = 1 }},
 	{"handover_open", 0, func(f *fixed) { f.OpenHandovers = 2 }},
 	{"stopping", 0, func(f *fixed) { f.Stopping = "we wait" }},
 	{"stale_settings", 0, func(f *fixed) { f.LastReload = &Reloaded{Refused: "line 3 is bad"} }},

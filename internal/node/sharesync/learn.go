@@ -61,7 +61,11 @@ func (y *Syncer) Learn(
 func (y *Syncer) sortByLog(all []*manifest.Certificate) (backed []sharedb.Backed, unbacked []*manifest.Certificate) {
 	now := y.Present()
 	for _, cert := range all {
-		if withLog, err := sharedb.Back(y.logOf(cert.Pool), cert, now); err == nil {
+		log := y.logOf(cert.Pool)
+		if log.Final == nil {
+			log.Final = y.Logs.FinalEvenIfStopped(cert.Pool)
+		}
+		if withLog, err := sharedb.Back(log, cert, now); err == nil {
 			backed = append(backed, withLog)
 		} else {
 			unbacked = append(unbacked, cert)
@@ -73,7 +77,7 @@ func (y *Syncer) sortByLog(all []*manifest.Certificate) (backed []sharedb.Backed
 // logOf reads the reach first, so that the final state is at least as far.
 func (y *Syncer) logOf(pool manifest.Digest) sharedb.Log {
 	reach, _ := y.Logs.Reach(pool)
-	return sharedb.Log{Reach: reach, Final: y.Logs.FinalEvenIfStopped(pool), Head: y.Logs.Head(pool)}
+	return sharedb.Log{Reach: reach, Final: y.Logs.Final(pool), Head: y.Logs.Head(pool)}
 }
 
 // followed is what came of our last look at one pool's log.

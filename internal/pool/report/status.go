@@ -79,7 +79,7 @@ type ValidatorSummary struct {
 	Seats      []Seat               `json:"-"` // in the order of Members
 	// AwaitsDeposit says that the key is generated, has its shares, and that this folder has written no deposit for it.
 	AwaitsDeposit bool `json:"-"`
-	// HeldUntil is set if the owner has proved a history in the log that the certificate lacks. Members sign from then on.
+	// HeldUntil is set if the owner has proved a history that the certificate lacks. Members sign from then on.
 	HeldUntil duty.Epoch `json:"held_until_epoch,omitempty"`
 	// SwitchesAt is the first epoch of a switch that is in the log, and has no certificate yet.
 	SwitchesAt duty.Epoch `json:"switches_at_epoch,omitempty"`

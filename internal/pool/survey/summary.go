@@ -21,10 +21,11 @@ func (k *Key) Summary(log *poolstate.State, present duty.Epoch) report.Validator
 	g := k.Generation(number)
 	s := report.ValidatorSummary{PublicKey: k.PublicKey, Generation: number, Members: g.Members, Sharing: k.sharingOf(g)}
 	s.FromEpoch = SignsFrom(g, number, k.firstEpochOf(number))
-	if history := k.History(); history.Target > max(s.FromEpoch, g.History.Target) {
-		s.HeldUntil = history.Target
+	history := max(k.History().Target, k.heldUntil(g.Members))
+	if history > max(s.FromEpoch, g.History.Target) {
+		s.HeldUntil = history
 	}
-	s.FromEpoch = max(s.FromEpoch, k.History().Target)
+	s.FromEpoch = max(s.FromEpoch, history)
 	s.Seats = make([]report.Seat, 0, len(g.Members))
 	for _, id := range g.Members {
 		s.AddSeat(report.SeatOf(s.Sharing, k.Holdings[id]))
@@ -41,6 +42,21 @@ func (k *Key) Summary(log *poolstate.State, present duty.Epoch) report.Validator
 		s.HandoverWaits = k.handoverWaits(g.Members)
 	}
 	return s
+}
+
+// heldUntil returns the epoch until which over f members keep to a history. A reorg may have dropped that from the log.
+func (k *Key) heldUntil(members []cluster.OperatorID) duty.Epoch {
+	var named []duty.Epoch
+	for _, id := range members {
+		if h := k.Holdings[id]; h != nil && h.HeldUntil > 0 {
+			named = append(named, h.HeldUntil)
+		}
+	}
+	if f := cluster.Tolerated(len(members)); len(named) > f {
+		slices.Sort(named)
+		return named[len(named)-1-f]
+	}
+	return 0
 }
 
 // firstEpochOf returns the epoch of a generation's watermark. With no certificate at hand, it is the middle one of

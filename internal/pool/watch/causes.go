@@ -160,7 +160,7 @@ var (
 	heldByHistory = define(kind{
 		cause: "held_by_history", severity: Warning, effect: blocking, blameless: true,
 		title: "Imported keys wait for a later import's history",
-		text:  "signs nothing under the history of a later import, which is in the log and has no certificate",
+		text:  "signs nothing under the history of a later import, which has no certificate",
 		fix:   "Wait for the epoch from which the status says that the key signs. No member is at fault.",
 	})
 	keyHalted = define(kind{
