@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
@@ -286,4 +287,23 @@ func TestAHandoverEndsBesideOneFault(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Operator 4's node shows the switch as final a slot late, so the others' certificate comes before its own handover.
+func TestAMemberThatGetsTheCertificateFirstSignsUntilTheWatermark(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "C3411", `duties of slots \d+ to \d+ landed, want all`)
+	options := virtual.Options{Scenario: "{validators: 16, slots_per_epoch: 8, slots: 40, proposal_share: 0}", Allow: mayMissDuties}
+	virtual.Run(t, options, func(n *virtual.Network) {
+		n.RunTo(1)
+		first := n.Pool.DieAtSwitch(refreshAll)
+		runInto(n, first-1, -0.5)
+		n.Ledger.SetFault(4, ledger.Fault{StuckAt: n.Slot(int(n.Now()))})
+		runInto(n, first-1, 1)
+		n.Ledger.SetFault(4, ledger.Fault{})
+		runInto(n, first-1, 2.9)
+		expectLimits(n, n.Plan.Validators, 1, 2, 3)
+		n.Operator(3).Kill()
+		n.ExpectAllLanded(n.StartOf(first-1)+3, n.StartOf(first))
+	})
 }
