@@ -6,24 +6,33 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/izarkeys"
+	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
 func broadcastCommand(o *poolOptions) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "broadcast EXITS.json|FOLDER...",
 		Short: "Send saved exits; it needs a beacon node, and no key or operator",
-		Args:  cli.WithUsage(cobra.MinimumNArgs(1)),
+		Long: `Send saved exits. It needs a beacon node, and no key or operator.
+It holds back the exit of a validator on which other stake counts, as "pool exit" does, and sends the others.
+For a validator that compounds or may have a leanXMSS key, that takes an execution node too, or --regardless.`,
+		Args: cli.WithUsage(cobra.MinimumNArgs(1)),
 	}
 	// Lets a script run this. Off, since an exit cannot be undone. Turn it on once somebody has checked the file. Its
 	// gain was not measured, and it has no journal entry.
 	yes := cmd.Flags().Bool("yes", false, "do not ask before sending")
+	var regardless bool
+	regardlessFlag(cmd, &regardless)
 	cli.Returns[exitsResult](cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		exits, err := loadExits(args)
@@ -48,9 +57,69 @@ func broadcastCommand(o *poolOptions) *cobra.Command {
 		}
 		result := new(exitsResult)
 		cli.Return(cmd, result)
-		return broadcast(cmd.Context(), cmd, node, exits, result)
+		var held error
+		if !regardless {
+			if exits, held = o.holdBack(cmd, node, exits, result); len(exits) == 0 {
+				return held
+			}
+		}
+		return errors.Join(broadcast(cmd.Context(), cmd, node, exits, result), held)
 	}
 	return cmd
+}
+
+// holdBack returns those of some exits that harm no other stake, and an error that names the rest.
+func (o *poolOptions) holdBack(cmd *cobra.Command, node *beacon.Client, exits []deposits.Exit, result *exitsResult) ([]deposits.Exit, error) {
+	ctx := cmd.Context()
+	var indices []duty.ValidatorIndex
+	for _, e := range onePerValidator(exits) {
+		indices = append(indices, e.Message.Index)
+	}
+	clock, err := node.Chain(ctx)
+	var accounts []beacon.Account
+	if err == nil {
+		accounts, err = node.Accounts(ctx, indices)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("no exit was sent, since we cannot tell whether other stake counts on them; --regardless sends them: %w", err)
+	}
+	reader, indexOf := requests.Reader{Beacon: node, Files: requests.Files{Dir: o.dir}}, map[tbls.PublicKey]duty.ValidatorIndex{}
+	for _, a := range accounts {
+		indexOf[tbls.PublicKey(a.Validator.PublicKey)] = a.Index
+	}
+	network := duty.Network{GenesisValidatorsRoot: clock.GenesisValidatorsRoot, GenesisForkVersion: clock.GenesisForkVersion}
+	if reader.Executions, err = o.executionNodes(network, node); err != nil {
+		return nil, err
+	}
+	ending := slices.Collect(maps.Keys(indexOf))
+	err = reader.CheckExits(ctx, requests.Exits{Ending: ending, MayHaveKeys: func(unread error) (keyed []tbls.PublicKey) {
+		keys, err := izarkeys.Load(o.dir)
+		if err != nil || requests.IzarIsNear(clock, time.Now()) {
+			return ending
+		}
+		cmd.PrintErrf("WARNING: Only this folder's certificates show which of these may be targets for Izar: %s.\n", cli.Printable(unread.Error()))
+		for i := range keys {
+			keyed = append(keyed, keys[i].Validator())
+		}
+		return keyed
+	}})
+	hindered, isHindered := errors.AsType[*requests.HinderedError](err)
+	if err == nil {
+		return exits, nil
+	} else if !isHindered {
+		return nil, err
+	}
+	isHeld := map[duty.ValidatorIndex]bool{}
+	for _, key := range hindered.Keys {
+		isHeld[indexOf[key]] = true
+	}
+	for _, e := range onePerValidator(exits) {
+		if isHeld[e.Message.Index] {
+			result.add(e, exitEntry{State: exitRefused, Reason: hindered.Why.Error()})
+		}
+	}
+	free := slices.DeleteFunc(exits, func(e deposits.Exit) bool { return isHeld[e.Message.Index] })
+	return free, cli.Incomplete.Errorf("this has NOT SENT %s: %w", cli.Counted(len(isHeld), "exit"), hindered)
 }
 
 // broadcast sends every exit before it looks into any refusal, since exits may be needed in a hurry.

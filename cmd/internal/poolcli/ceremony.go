@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
 func izarCreateCommand(o *poolOptions) *cobra.Command {
@@ -52,7 +54,19 @@ A key that would run out before a dated fork is refused.`,
 		if *planned {
 			return o.withKeylessTargets(cmd, wanted, create)
 		}
-		return o.withNamedOrAll(cmd, *keys, create)
+		return o.withNamedOrAll(cmd, *keys, func(ctx context.Context, p openPool, chosen []tbls.PublicKey) error {
+			if len(*keys) == 0 {
+				all, err := p.ConfirmedStaking(ctx)
+				if at := slices.IndexFunc(all, func(v requests.Validator) bool { return v.MayBeAThiefs && v.XMSS == nil }); at >= 0 {
+					err = fmt.Errorf("a delegated key has ordered validator %v, and this folder has not written its first deposit. "+
+						"It may be a thief's, so name the validators that you mean", all[at].Key)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return create(ctx, p, chosen)
+		})
 	}
 	cli.Returns[outcomeResult](cmd)
 	return cmd

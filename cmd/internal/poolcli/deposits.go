@@ -71,7 +71,8 @@ func topUpCommand(o *poolOptions) *cobra.Command {
 		Long: `Write a file of deposits in the launchpad's format. Each sending of that file costs the amount again.
 The command can be run again after any failure: it writes the same file again, or names the file in top-ups/ that has
 this amount for one of the validators already.
-The chain must know each validator, and must show it with the address of its first deposit.`,
+The chain must know each validator, and must show it with the address of its first deposit.
+It refuses what a compounding validator has no room for, with all that is on its way there, and what Izar would lose.`,
 		Example: "  splitkey pool top-up 0x8f3a... --amount 8 --guardian /media/usb/guardian.vault",
 	}
 	keys := validatorArgs(cmd)

@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
 func exitCommand(o *poolOptions) *cobra.Command {
@@ -27,6 +28,8 @@ func exitCommand(o *poolOptions) *cobra.Command {
 That takes no record and no gas. If our execution node fails, --all exits those that this folder knows, and then fails.
 It fails too if a stop is unfinished.
 With no --guardian or --draft, a key from "pool delegate" orders them instead. That does take a record, and waits for finality.
+It sends no exit of a validator on which other stake counts: a target for Izar, or one with a consolidation or top-up pending.
+If that cannot be read, it sends none of a validator that compounds or has a leanXMSS key. --regardless overrules both.
 The operators must keep running until the validators have exited.
 A saved exit never expires, outlives any resharing, and can be sent by whoever has it.
 A repeat signs only the exits that are neither on the chain nor saved.
@@ -61,7 +64,7 @@ type exitState string
 
 const (
 	exitSent     exitState = "sent"     // the beacon node took it
-	exitRefused  exitState = "refused"  // the beacon node did not
+	exitRefused  exitState = "refused"  // the beacon node did not, or `pool broadcast` has held it back
 	exitUnknown  exitState = "unknown"  // an answer was lost, or only a fallback has said yes, so it may have
 	exitSaved    exitState = "saved"    // by this command or an earlier one
 	exitLeaving  exitState = "leaving"  // the validator needs no exit any more
@@ -93,6 +96,7 @@ type exitOptions struct {
 	early      bool // the exits name firstIndex and those after it, and not the chain's indices
 	firstIndex uint64
 	yes        bool
+	regardless bool
 	send       bool // `pool apply` sends the exits, whatever their draft says
 }
 
@@ -108,6 +112,7 @@ func exitFlags(cmd *cobra.Command) *exitOptions {
 	// Lets a script run this. Off, since an exit cannot be undone. Turn it on once somebody has checked the list of
 	// validators. Its gain was not measured, and it has no journal entry.
 	cmd.Flags().BoolVar(&options.yes, "yes", false, "do not ask before sending exits")
+	regardlessFlag(cmd, &options.regardless)
 	return options
 }
 
@@ -147,11 +152,13 @@ func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exit
 	wanted, err := p.wantedExits(ctx, keys, options, result)
 	if err == nil && options.files.named() {
 		wanted, err = p.dropSavedExits(ctx, wanted, options, result)
-	} else if err == nil && len(wanted) > 0 {
-		err = p.CheckNoSourcesStay(ctx, keys)
+	} else if err == nil && len(wanted) > 0 && !options.regardless {
+		err = p.CheckExits(ctx, keys)
 	}
-	if needed, isNeeded := errors.AsType[*coordinator.NeededTargetsError](err); isNeeded && (len(keys) == 0 || mandates != nil) {
+	if needed, isNeeded := errors.AsType[*requests.HinderedError](err); isNeeded && (len(keys) == 0 || mandates != nil) {
 		return p.exitAllBut(ctx, needed, wanted, options, mandates, result)
+	} else if isNeeded {
+		return fmt.Errorf("no exit was sent: %w", err)
 	}
 	if err != nil {
 		return err
@@ -161,11 +168,15 @@ func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exit
 
 // exitAllBut is for a list of validators that its owner cannot just type again, and may need ended in a hurry.
 func (p openPool) exitAllBut(
-	ctx context.Context, needed *coordinator.NeededTargetsError, wanted []exitEntry, options *exitOptions, mandates []mandate.Mandate, result *exitsResult,
+	ctx context.Context, needed *requests.HinderedError, wanted []exitEntry, options *exitOptions, mandates []mandate.Mandate, result *exitsResult,
 ) error {
 	var others []exitEntry
+	isKept := map[tbls.PublicKey]bool{}
+	for _, key := range needed.Keys {
+		isKept[key] = true
+	}
 	for _, want := range wanted {
-		if slices.Contains(needed.Targets, want.PublicKey) {
+		if isKept[want.PublicKey] {
 			result.Exits = append(result.Exits, want)
 		} else {
 			others = append(others, want)

@@ -1,7 +1,6 @@
 package poolcli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/splitkey/splitkey/cmd/internal/cli"
+	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -64,35 +64,43 @@ func (o *poolOptions) executionURLs() []string {
 }
 
 // connect gives a pool its nodes. Of several execution nodes it takes the first that answers. node may be nil.
-func (o *poolOptions) connect(ctx context.Context, p *coordinator.Pool, node *beacon.Client) error {
+func (o *poolOptions) connect(ctx context.Context, p *coordinator.Pool, node *beacon.Client) (err error) {
 	p.Timeout, p.Payment, p.Sockets = o.timeout, o.payment, o.seams.Sockets
 	p.Payment.MaxGasPrice = o.maxGasPrice * wallet.Gwei
-	config := execution.Config{Network: p.Definition().Network, Sockets: o.seams.Sockets}
 	if node != nil {
-		p.Beacon, config.ChainID = node, node.ChainID
+		p.Beacon = node
+	}
+	if p.Executions, err = o.executionNodes(p.Definition().Network, node); err != nil || len(p.Executions) == 0 {
+		return err
+	}
+	first := 0
+	if len(p.Executions) > 1 {
+		const grace = time.Second
+		ctx, cancel := context.WithTimeout(ctx, o.timeout)
+		defer cancel()
+		first, _ = fanout.First(ctx, len(p.Executions), grace, func(ctx context.Context, i int) error {
+			_, err := p.Executions[i].Head(ctx)
+			return err
+		})
+	}
+	p.Execution = p.Executions[max(first, 0)] // if none answers, the command says what is wrong with the first
+	return nil
+}
+
+// executionNodes returns a client of each execution node. node may be nil.
+func (o *poolOptions) executionNodes(network duty.Network, node *beacon.Client) (all []*execution.Client, _ error) {
+	config := execution.Config{Network: network, Sockets: o.seams.Sockets}
+	if node != nil {
+		config.ChainID = node.ChainID
 	}
 	for _, url := range o.executionURLs() {
 		client, err := execution.New(url, config)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		p.Executions = append(p.Executions, client)
+		all = append(all, client)
 	}
-	for _, client := range p.Executions {
-		p.Execution = cmp.Or(p.Execution, client) // if none answers, the command says what is wrong with the first
-		if len(p.Executions) > 1 && answers(ctx, client, o.timeout) {
-			p.Execution = client
-			break
-		}
-	}
-	return nil
-}
-
-func answers(ctx context.Context, node *execution.Client, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_, err := node.Head(ctx)
-	return err == nil
+	return all, nil
 }
 
 func (o *poolOptions) sayCost(cmd *cobra.Command, cost sender.Cost) {

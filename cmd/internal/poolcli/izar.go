@@ -18,6 +18,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/request"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/input"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
@@ -45,8 +46,17 @@ func izarFlags(cmd *cobra.Command) *izarTerms {
 	return terms
 }
 
+// depth is how much a command reads beyond the beacon chain's state.
+type depth int
+
+const (
+	stateOnly     depth = iota
+	allTransfers        // the queues and the files, and the registrations for Izar if the pool can have some
+	registrations       // those in any case
+)
+
 // readStakes reads the log, what the members hold of the leanXMSS keys, and what the chain has of each validator.
-func (p openPool) readStakes(ctx context.Context, outside []input.Listed) (*requests.Chain, error) {
+func (p openPool) readStakes(ctx context.Context, outside []input.Listed, depth depth) (*requests.Chain, error) {
 	if err := p.ReadLog(ctx); err != nil {
 		return nil, err
 	}
@@ -58,13 +68,12 @@ func (p openPool) readStakes(ctx context.Context, outside []input.Listed) (*requ
 		return nil, err
 	}
 	p.Progress("reading the chain's state", 0, len(validators))
-	read := func() (*requests.Chain, error) {
-		chain, err := requests.Read(ctx, p.node, validators, outside...)
-		if err == nil {
-			_, chain.Public = p.Definition().Network.Known()
-		}
-		return chain, err
+	reader := coordinator.StakeReader(p.Pool)
+	reader.SkipsIzar = depth == stateOnly || depth == allTransfers && len(outside) == 0 && !requests.MayBeRegistered(validators)
+	if depth == stateOnly {
+		reader.Executions, reader.Files = nil, requests.Files{}
 	}
+	read := func() (*requests.Chain, error) { return reader.Read(ctx, validators, outside...) }
 	chain, err := read()
 	if err != nil || len(chain.Unnamed) == 0 {
 		return chain, err
@@ -88,7 +97,7 @@ func (p openPool) readBeforeIzar(ctx context.Context, terms *izarTerms) (*reques
 	if err != nil {
 		return nil, err
 	}
-	chain, err := p.readStakes(ctx, append(saved, terms.outside.listed...))
+	chain, err := p.readStakes(ctx, append(saved, terms.outside.listed...), registrations)
 	if err != nil {
 		return nil, err
 	}
@@ -96,14 +105,7 @@ func (p openPool) readBeforeIzar(ctx context.Context, terms *izarTerms) (*reques
 		return nil, fmt.Errorf("the Izar fork came in epoch %d, and registration is over: `splitkey pool status` shows what it has left", chain.Izar)
 	}
 	p.sayOutside(chain)
-	return chain, cmp.Or(chain.CheckCustomers(), p.readRegistrations(ctx, chain))
-}
-
-func (p openPool) readRegistrations(ctx context.Context, chain *requests.Chain) error {
-	if err := chain.ReadQueue(ctx, p.Execution); err != nil {
-		return err
-	}
-	return chain.ReadRegistrations(ctx, p.node)
+	return chain, chain.CheckCustomers()
 }
 
 // beforeIzar is withPool for work on the chain's stakes and registrations.
@@ -180,7 +182,9 @@ every validator must keep running. The plan follows from the chain and this fold
 It prefers fast committees, and predicts the hours. For that each operator probes its uplink for ten seconds, once a day.
 It names each withdrawal address that is a contract. Only that contract can register its validators.
 A speed is its operator's own word, so speed wins nobody more than one key over an even share.
-A target is active, and has four members that can sign for it. "pool exit" sends no target's exit without its sources'.
+A target is active, and has four members that can sign for it. No command sends a target's exit without its sources'.
+A worn key gets no new source. A validator that a delegated key has ordered is a target only in the folder that wrote its
+deposit, or once you have named it to "pool izar create".
 The fork drops a pending consolidation unless its target has a key of its own, so the plan gives it one.
 In a public network's last 1000 epochs, that key must be registered before "pool request consolidate" takes the target.
 ` + aboutOutsideAtIzar,

@@ -19,7 +19,8 @@ func izarCheckCommand(o *poolOptions) *cobra.Command {
 It fails unless every registration is right and final, no request is queued, and three members have a backup of each key.
 It reads the contract's queue, and the node's whole state: some hundreds of MB on mainnet.
 A hosted node may refuse those: eth_call with a state override, and /eth/v2/debug/beacon/states/head.
-Deposits that wait in the chain's queue count, but a top-up fills its target only once it has left that queue.
+All deposits and requests that wait in a queue count. It also fails if a written file would cost stake once it is sent.
+A source with its target's withdrawal address counts in every folder, whether or not a list names it.
 A queued request of another withdrawal address can take a target's room, and shows only once a block has taken it.
 ` + aboutOutsideAtIzar,
 		Args: cobra.NoArgs,

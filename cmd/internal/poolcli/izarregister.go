@@ -78,7 +78,7 @@ func (p openPool) writeRegistrations(chain *requests.Chain, chainID uint64, all 
 	if err := p.keepOutside(chain, wanted.outside); err != nil {
 		return err
 	}
-	if err := p.writeRequests("izar", chainID, all); err != nil {
+	if err := p.writeRequests(chain, "izar", chainID, all); err != nil {
 		return err
 	}
 	cli.Say(p.cmd, "Keep their order: the chain ignores a source that comes before its target. Then run %s.", wanted.step("check"))

@@ -16,11 +16,24 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
 const aboutRequestFiles = `The transactions go into a new folder under requests/, both as one list and as batches for a Safe's Transaction Builder.
 Send them in one of the two forms, from each validator's withdrawal address.`
+
+const aboutForecast = `It also writes nothing if stake would be paid out, be exited at Izar, or come under an unfit key. That counts all that is
+pending or queued, and the unsent files of each folder with this store. The execution node must take eth_call with a state override.`
+
+const consolidations = "consolidate"
+
+// regardlessFlag adds the word by which a person ends a validator whatever the forecast says.
+func regardlessFlag(cmd *cobra.Command, regardless *bool) {
+	// Saves the forecast's time, and needs no execution node. Off, since other stake may count on the validator. Turn it on
+	// if an exit is urgent: journal/decisions/one-forecast.md.
+	cmd.Flags().BoolVar(regardless, "regardless", false, "exit even if that costs other validators' stake, or if that cannot be found out")
+}
 
 type requestsResult struct {
 	Transactions int     `json:"transactions"`
@@ -49,16 +62,18 @@ type heirs struct {
 
 func consolidateCommand(o *poolOptions) *cobra.Command {
 	var into []string
-	var targets []*requests.Stake
+	var choose func(*requests.Stake) *requests.Stake
 	h := new(heirs)
-	cmd := o.requestCommand("consolidate", "Write the requests that exit validators, and move their stake into others of the pool's", true,
-		h, func(chain *requests.Chain, source *requests.Stake) (_ requests.Request, err error) {
-			if targets == nil {
-				if targets, err = chooseStakes(chain, h.keys); err != nil {
+	cmd := o.requestCommand(consolidations, "Write the requests that exit validators, and move their stake into others of the pool's", true,
+		h, func(chain *requests.Chain, source *requests.Stake) (requests.Request, error) {
+			if choose == nil {
+				targets, err := chooseStakes(chain, h.keys)
+				if err != nil {
 					return requests.Request{}, fmt.Errorf("--into: %w", err)
 				}
+				choose = chain.Chooser(targets)
 			}
-			return chain.Consolidate(source, requests.ChooseTarget(source, targets))
+			return chain.Consolidate(source, choose(source))
 		})
 	cmd.Use += "|--outside FILE"
 	cmd.Long += "\n" + aboutOutside
@@ -112,22 +127,32 @@ func parseEther(text string) (gwei uint64, _ error) {
 }
 
 // requestCommand returns a command that writes one request for each named validator. If the request endsValidator, it is
-// held against the registrations for Izar too. Only a consolidation has heirs.
+// held against the forecast too. Only a consolidation has heirs.
 func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, h *heirs, ask asking) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: kind + " 0xKEY...|--all", Short: short,
 		Long: short + ".\nIt sends nothing, and writes nothing if the chain would ignore one of the requests.\n" + aboutRequestFiles,
 	}
 	keys := validatorArgs(cmd)
+	regardless := new(bool)
+	if endsValidator {
+		cmd.Long += "\n" + aboutForecast
+		if h == nil {
+			regardlessFlag(cmd, regardless)
+		}
+	}
 	h = cmp.Or(h, &heirs{outside: new(outsideLists)})
 	cli.Returns[requestsResult](cmd)
 	fee := cmd.Flags().Uint64("fee", 0, "what each request pays its contract, in `WEI`; none of it comes back (default: 8 times the price, and at least 1 gwei)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			chain, err := p.readStakes(ctx, h.outside.listed)
-			mayBeTarget := func(s *requests.Stake) bool { return s.Renewal != nil || s.IsOutside }
-			if err == nil && endsValidator && slices.ContainsFunc(chain.Stakes, mayBeTarget) {
-				err = p.readRegistrations(ctx, chain)
+			depth := stateOnly
+			if endsValidator && !*regardless {
+				depth = allTransfers
+			}
+			chain, err := p.readStakes(ctx, h.outside.listed, depth)
+			if err != nil && depth == allTransfers && len(h.keys) == 0 {
+				return fmt.Errorf("%w; if the exit is urgent, --regardless does without the forecast", err)
 			}
 			if err != nil {
 				return err
@@ -139,10 +164,16 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, h *
 			if err != nil {
 				return err
 			}
-			chain.Forget(stakes, h.keys...)
+			chain.WindsDown = len(*keys)+len(h.keys) == 0
 			all, err := p.askEach(chain, stakes, ask)
+			var first []requests.Request
+			if err == nil && depth == allTransfers {
+				if first, err = chain.Settle(all); err != nil {
+					err = fmt.Errorf("nothing was written, since %w", err)
+				}
+			}
 			if err == nil && len(all) > 0 {
-				err = p.priceAndWrite(ctx, kind, all, *fee)
+				err = p.priceAndWrite(ctx, chain, kind, first, all, *fee)
 			}
 			if err == nil && len(*keys)+len(h.outside.listed) == 0 && len(chain.Unnamed) > 0 {
 				return errUnnamed(chain.Unnamed...)
@@ -204,7 +235,7 @@ func (p openPool) askEach(chain *requests.Chain, stakes []*requests.Stake, ask a
 	return all, nil
 }
 
-func (p openPool) priceAndWrite(ctx context.Context, kind string, all []requests.Request, chosenFee uint64) error {
+func (p openPool) priceAndWrite(ctx context.Context, chain *requests.Chain, kind string, first, all []requests.Request, chosenFee uint64) error {
 	chainID, err := p.Execution.ChainID(ctx)
 	if err != nil {
 		return err
@@ -213,11 +244,7 @@ func (p openPool) priceAndWrite(ctx context.Context, kind string, all []requests
 	if err != nil {
 		return err
 	}
-	var first []requests.Request
-	for _, r := range all {
-		first = append(first, r.First...)
-	}
-	if err := p.writeRequests(kind, chainID, slices.Concat(first, all)); err != nil {
+	if err := p.writeRequests(chain, kind, chainID, slices.Concat(first, all)); err != nil {
 		return err
 	}
 	if len(first) > 0 {
@@ -228,8 +255,11 @@ func (p openPool) priceAndWrite(ctx context.Context, kind string, all []requests
 	return nil
 }
 
-func (p openPool) writeRequests(kind string, chainID uint64, all []requests.Request) error {
+func (p openPool) writeRequests(chain *requests.Chain, kind string, chainID uint64, all []requests.Request) error {
 	written, err := requests.WriteOnce(p.Folder().Store, p.dir, kind, chainID, all)
+	if err == nil {
+		err = coordinator.StakeReader(p.Pool).Files.Note(chain, filepath.Join(written.Dir, requests.TransactionsFile), requests.TransfersIn(all))
+	}
 	if err != nil {
 		return err
 	}
@@ -254,6 +284,8 @@ func (p openPool) writeRequests(kind string, chainID uint64, all []requests.Requ
 		cli.Say(p.cmd, "WARNING: An earlier command has written the same ones. Look whether those are on their way.")
 	} else if kind == requests.Withdrawals {
 		cli.Say(p.cmd, "A folder with a store of its own may have written the same ones: nothing would show that here.")
+	} else if kind == consolidations {
+		cli.Say(p.cmd, "A folder with a store of its own may have written others into the same targets: nothing shows those until they are sent.")
 	}
 	return nil
 }

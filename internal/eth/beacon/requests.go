@@ -43,6 +43,8 @@ type RequestState struct {
 	Finalized      duty.Epoch
 	// ServiceEpochs is how long a validator must have been active before it may exit, or have a part withdrawn.
 	ServiceEpochs duty.Epoch
+	// WithdrawalEpochs is how long after its exit a validator's stake is paid out, or consolidated.
+	WithdrawalEpochs duty.Epoch
 }
 
 // RequestState reads the head's.
@@ -50,6 +52,7 @@ func (c *Client) RequestState(ctx context.Context) (state RequestState, err erro
 	const head = "/eth/v1/beacon/states/head/"
 	constants, err := dataOfState[struct {
 		Period duty.Epoch `json:"SHARD_COMMITTEE_PERIOD,string"`
+		Delay  duty.Epoch `json:"MIN_VALIDATOR_WITHDRAWABILITY_DELAY,string"`
 	}](ctx, c, "/eth/v1/config/spec")
 	if err != nil {
 		return state, err
@@ -58,7 +61,7 @@ func (c *Client) RequestState(ctx context.Context) (state RequestState, err erro
 	if err != nil {
 		return state, err
 	}
-	state.ServiceEpochs, state.Finalized = constants.Period, checkpoints.Finalized.Epoch
+	state.ServiceEpochs, state.WithdrawalEpochs, state.Finalized = constants.Period, constants.Delay, checkpoints.Finalized.Epoch
 	if state.Withdrawals, err = dataOfState[[]PendingWithdrawal](ctx, c, head+"pending_partial_withdrawals"); err != nil {
 		return state, err
 	}

@@ -97,6 +97,10 @@ func (s *server) deposit(c *call) error {
 			return badRequest(fmt.Errorf("deposit %d of %d: %w", i+1, len(deposits), err))
 		}
 	}
+	if s.DepositEpochs > 0 {
+		s.queueDeposits(deposits, accounts, c.view.epoch())
+		return sendJSON(c, []duty.ValidatorIndex{})
+	}
 	return s.admit(c, accounts)
 }
 

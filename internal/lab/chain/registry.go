@@ -218,9 +218,6 @@ func (d Deposit) check(genesis duty.Version) (a account, err error) {
 	return a, nil
 }
 
-// pendingDeposits is always empty: this chain credits a deposit as it comes.
-func (s *server) pendingDeposits(c *call) error { return s.sendQueue(c, []object{}) }
-
 func (s *server) sendQueue(c *call, queue []object) error {
 	fork := s.forkName(c.view.headSlot())
 	c.Header().Set(versionHeader, fork)

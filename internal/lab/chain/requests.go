@@ -22,7 +22,7 @@ import (
 )
 
 // This file applies the requests that come from the execution layer, by the specification's rules.
-// As on Ethereum, one that breaks a rule is ignored in silence. There is no churn, and a reorg of the ledger undoes none.
+// As on Ethereum, one that breaks a rule is ignored in silence. An exit has no churn, and a reorg of the ledger undoes none.
 
 // pqRegistration is the specification's ValidatorPQRegistration. A consolidation has another target, and no keys.
 type pqRegistration struct {
@@ -57,6 +57,9 @@ func (s *server) catchUp() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.nextBlock = s.Ledger.EachRequest(l.nextBlock, s.apply)
+	if s.Delays != (Delays{}) {
+		s.passWaits()
+	}
 	if !l.upgraded && s.now() >= s.world.upgradeKnownAt() {
 		l.upgraded = true
 		s.upgradeToIzar()
@@ -125,7 +128,7 @@ func (s *server) consolidate(source duty.ValidatorIndex, targetName []byte, slot
 		s.registry.change(source, func(a *account) { a.credentials[0] = compoundingPrefix })
 	case s.compounds(target, slot) && s.isOngoing(target, now) && s.registry.account(source).pendingGwei(now) == 0:
 		s.registry.change(target, func(a *account) { a.sources = append(a.sources, source) })
-		s.world.active.leave(source, now+Lookahead)
+		s.world.active.leave(source, s.consolidationEpoch(source, now))
 	}
 }
 

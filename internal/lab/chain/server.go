@@ -48,6 +48,7 @@ type Config struct {
 	// OnListen, if set, is given the handler of all routes just before Serve accepts its first caller.
 	OnListen func(http.Handler)
 
+	Delays
 	ActivationEpochs int                               // how long a new validator is pending: Lookahead at least
 	WithdrawalEpochs int                               // from a validator's exit until it is withdrawable; zero is as on Ethereum
 	OnSlot           func(slot SlotStats, slashed int) // if set, hears of each slot shortly after its deadline
@@ -64,6 +65,7 @@ type server struct {
 	proposals   *proposals
 	gossip      gossip
 	requests    requestLog
+	waits       waits
 	baits       atomic.Int64
 	landed      *landings
 	pruning     atomic.Bool         // see Client.Prune

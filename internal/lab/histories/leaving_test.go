@@ -313,6 +313,12 @@ func (n *beaconNode) Witnesses() []beacon.Witness {
 
 func (*beaconNode) PQRegistrations(context.Context) ([]beacon.PQRegistration, error) { return nil, nil }
 
+func (*beaconNode) RequestState(context.Context) (beacon.RequestState, error) {
+	return beacon.RequestState{}, nil
+}
+
+func (*beaconNode) QueuedDeposits(context.Context) (beacon.DepositQueue, error) { return nil, nil }
+
 func (*beaconNode) SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error) {
 	return nil, nil
 }

@@ -167,7 +167,8 @@ func call(r *request) (any, error) {
 	if c, err := anchor.DecodeConfirmation(message.Data); err == nil && message.To == anchor.Factory {
 		return r.confirm(b, c)
 	}
-	if message.To == contracts.Registrations && len(r.Params) > 2 {
+	takesRequests := message.To == contracts.Registrations || message.To == contracts.Withdrawals || message.To == contracts.Consolidations
+	if takesRequests && len(r.Params) > 2 {
 		return r.readStorage(b, message)
 	}
 	o := b.state.run(r.ledger.environment(b), message.Call())

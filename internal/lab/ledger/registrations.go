@@ -39,7 +39,7 @@ func (l *Ledger) SetCode(address duty.Address, isDeployed bool) {
 	}
 }
 
-// readStorage does what execution.StorageReader does in the place of the registration contract, and runs no other override.
+// readStorage does what execution.StorageReader does in the place of a contract for requests, and runs no other override.
 func (r *request) readStorage(in *block, message execution.Message) (data, error) {
 	var overrides map[duty.Address]struct{ Code data }
 	if err := r.read(new(any), new(any), &overrides); err != nil {
@@ -54,27 +54,35 @@ func (r *request) readStorage(in *block, message execution.Message) (data, error
 	}
 	var answer data
 	for i := range number(1) {
-		word := in.queues.stored(number(0) + i*number(2))
+		word := in.queues.stored(message.To, number(0)+i*number(2))
 		answer = append(answer, word[:]...)
 	}
 	return answer, nil
 }
 
-// stored returns a slot of the registration contract. Those of requests that were handed on read as zero.
-func (q queues) stored(slot uint64) (word duty.Root) {
-	queue := q[registrationQueue]
+// stored returns a slot of a contract for requests. Those of requests that were handed on read as zero, as does the excess.
+func (q queues) stored(contract duty.Address, slot uint64) (word duty.Root) {
+	queue, slots := q[registrationQueue], uint64(contracts.QueuedSlots)
+	for i, paid := range contracts.PaidQueues {
+		if paid.Contract == contract {
+			queue, slots = q[i], paid.Slots()
+		}
+	}
 	if slot < contracts.QueueHeaderSlots {
 		return contracts.Queue{IsClosed: queue.isClosed, Head: queue.head, Tail: queue.head + uint64(len(queue.waiting))}.Header()[slot]
 	}
-	place, part := (slot-contracts.QueueHeaderSlots)/contracts.QueuedSlots-queue.head, (slot-contracts.QueueHeaderSlots)%contracts.QueuedSlots
+	place, part := (slot-contracts.QueueHeaderSlots)/slots-queue.head, (slot-contracts.QueueHeaderSlots)%slots
 	if place >= uint64(len(queue.waiting)) {
 		return word
 	}
 	request := queue.waiting[place]
 	if part > 0 {
-		return duty.Root(request.Data[32*(part-1):])
+		copy(word[:], request.Data[32*(part-1):])
+		return word
 	}
-	copy(word[:2], request.Data[atIzarBytes:])
+	if contract == contracts.Registrations {
+		copy(word[:2], request.Data[atIzarBytes:])
+	}
 	copy(word[12:], request.Sender[:])
 	return word
 }

@@ -36,12 +36,10 @@ type Request struct {
 
 // queues is what the contracts hold after a block.
 type queues [len(queueRules)]struct {
-	waiting []Request
-	excess  int // raises the fee
-
-	// Of the registration contract only.
+	waiting  []Request
+	excess   int // raises the fee
 	head     uint64
-	isClosed bool
+	isClosed bool // only the registration contract ever is
 }
 
 // next returns the queues after a block with these receipts, and the requests that the block hands on.

@@ -14,7 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/node/operator"
-	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/requests"
 )
 
 func TestAnIzarKeyCountsAsBackedUpOnlyWithThreeBackupsOfIt(t *testing.T) {
@@ -66,8 +66,8 @@ func TestQueuedRegistrationsForbidAStopAndATargetsExit(t *testing.T) {
 		}
 		pool, _ := n.Pool.Onlooker()
 		defer func() { _ = pool.Close() }()
-		err := pool.CheckNoSourcesStay(n.T.Context(), keys)
-		if _, isNeeded := errors.AsType[*coordinator.NeededTargetsError](err); !isNeeded {
+		err := pool.CheckExits(n.T.Context(), keys)
+		if _, isNeeded := errors.AsType[*requests.HinderedError](err); !isNeeded {
 			n.T.Errorf("the target's exit gave %v", err)
 		}
 	})

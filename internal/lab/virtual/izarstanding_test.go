@@ -147,7 +147,7 @@ func TestAnExitOfAllLeavesNoStoppedSourceWithoutItsTarget(t *testing.T) {
 		n.RunTo(max(n.Now(), 36.7))
 		n.Pool.Do(stopImported(secrets))
 		_, err := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-			return new(report.Outcome), p.CheckNoSourcesStay(ctx, nil)
+			return new(report.Outcome), p.CheckExits(ctx, nil)
 		})
 		if !strings.Contains(fmt.Sprint(err), "would be exited instead") {
 			n.T.Error(err)
@@ -169,9 +169,9 @@ func TestOnlyTheTargetOfAStoppedSourceIsKeptFromAnExitOfAll(t *testing.T) {
 		n.RunTo(max(n.Now(), 36.7))
 		n.Pool.Do(stopImported(secrets))
 		_, err := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-			return new(report.Outcome), p.CheckNoSourcesStay(ctx, nil)
+			return new(report.Outcome), p.CheckExits(ctx, nil)
 		})
-		if needed, is := errors.AsType[*coordinator.NeededTargetsError](err); !is || len(needed.Targets) != 1 || needed.Targets[0] != target.Key {
+		if needed, is := errors.AsType[*requests.HinderedError](err); !is || len(needed.Keys) != 1 || needed.Keys[0] != target.Key {
 			n.T.Errorf("got %v, want only the target named", err)
 		}
 	})
@@ -191,7 +191,7 @@ func TestATargetIsNotExitedWithoutItsSources(t *testing.T) {
 		runEpochs(n, 1)
 		for _, ending := range [][]tbls.PublicKey{{target.Key}, {source.Key}, {target.Key, source.Key}} {
 			_, err := n.Pool.Try(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
-				return new(report.Outcome), p.CheckNoSourcesStay(ctx, ending)
+				return new(report.Outcome), p.CheckExits(ctx, ending)
 			})
 			if isRefused := strings.Contains(fmt.Sprint(err), "would be exited instead"); isRefused == slices.Contains(ending, source.Key) {
 				n.T.Errorf("the exit of %v gave %v", ending, err)

@@ -98,7 +98,7 @@ func (w Worker) exit(ctx context.Context, p *coordinator.Pool, r *ExitRequest) (
 	onChain, err := p.OnChain(ctx, r.PublicKeys)
 	staying := slices.DeleteFunc(slices.Clone(r.PublicKeys), func(key tbls.PublicKey) bool { return onChain[key].Status.Leaving() })
 	if err == nil && r.Send && len(staying) > 0 {
-		err = p.CheckNoSourcesStay(ctx, staying)
+		err = p.CheckExits(ctx, staying)
 	}
 	if err != nil || len(staying) == 0 { // to SignExits, no keys would mean all
 		return []deposits.Exit{}, nil, err

@@ -28,6 +28,8 @@ type Beacon interface {
 	Withdrawn(context.Context, []tbls.PublicKey) ([]tbls.PublicKey, error)
 	SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error)
 	PQRegistrations(context.Context) ([]beacon.PQRegistration, error)
+	RequestState(context.Context) (beacon.RequestState, error)
+	QueuedDeposits(context.Context) (beacon.DepositQueue, error)
 }
 
 // ChainSpec returns the pool's chain spec. It fails while a test network's pool has no genesis time.

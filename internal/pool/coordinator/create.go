@@ -17,6 +17,7 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/placement"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/requests"
 	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
@@ -221,7 +222,7 @@ func (c *command) create(r *keyjob.Runner, made []*validator) error {
 	if len(open) > 0 {
 		noDeposits = c.checkTakesDeposits(c.ctx)
 	}
-	if errors.Is(noDeposits, errIzarHasCome) {
+	if errors.Is(noDeposits, errIzarHasCome) || errors.Is(noDeposits, requests.ErrNoTimeToDeposit) {
 		noDeposits = fmt.Errorf("%w: run `splitkey pool discard`", noDeposits)
 	}
 	for _, v := range open {

@@ -97,32 +97,32 @@ func (c *command) checkPlanIsOurs(stored []mandate.NewKey) error {
 	for _, key := range stored {
 		if v := c.leading(key.ValidatorID); c.isTakenByOthers(v) {
 			return fmt.Errorf("the delegated key %v has ordered some of the planned validators from another folder, "+
-				"so they get no deposits here. Run this in that folder. If it is none of yours, run `splitkey pool hot-key`", v.CreatedBy)
+				"so they get no deposits here. If that folder is none of yours, run `splitkey pool hot-key`", v.CreatedBy)
 		}
 	}
 	return nil
 }
 
-// checkFundedHere fails if a delegated key has ordered one of some validators, and this folder has not written its first
-// deposit. A thief can put its own key on the chain for one ether.
-func (c *command) checkFundedHere(validators []*validator) error {
+// fundedElsewhere returns those of some validators that a delegated key has ordered, and whose first deposit this folder
+// has not written. A thief can put its own key on the chain for one ether.
+func (c *command) fundedElsewhere(validators []*validator) ([]*validator, error) {
 	if validators = filter(validators, (*validator).ByDelegate); len(validators) == 0 {
-		return nil
+		return nil, nil
 	}
 	if err := c.openLedger(); err != nil {
-		return err
+		return nil, err
 	}
 	here, err := c.ledger.KeysHere()
-	if err != nil {
+	return filter(validators, func(v *validator) bool { return !here[v.PublicKey] }), err
+}
+
+func (c *command) checkFundedHere(validators []*validator) error {
+	foreign, err := c.fundedElsewhere(validators)
+	if err != nil || len(foreign) == 0 {
 		return err
 	}
-	for _, v := range validators {
-		if !here[v.PublicKey] {
-			return fmt.Errorf("a delegated key has ordered validator %v, and this folder has not written its first deposit. "+
-				"It may be a thief's, so name the validators that you mean; no deposit was written", v.PublicKey)
-		}
-	}
-	return nil
+	return fmt.Errorf("a delegated key has ordered validator %v, and this folder has not written its first deposit. "+
+		"It may be a thief's, so name the validators that you mean; no deposit was written", foreign[0].PublicKey)
 }
 
 // abandonedKeys returns the ids of those of some validators that a revoked key has created, and of whose deposit neither
@@ -197,9 +197,9 @@ func (r Request) validatorIDs(pool manifest.Digest) (ids []manifest.Digest) {
 	return ids
 }
 
-// ErrOrderedElsewhere says that the log has a request's validators, and the folder does not know the request.
+// ErrOrderedElsewhere says that the log has a request's validators, and the folder's store does not know the request.
 var ErrOrderedElsewhere = errors.New("the log has this request's validators, but this folder has not ordered them " +
-	"on these terms, or has lost its note of that. Their deposits may have been handed out before, so none is written")
+	"on these terms, or has lost its store. Their deposits may have been handed out before, so none is written")
 
 // CreateOnce has the folder's delegated key order a request's validators, makes them, and returns all of their deposits.
 // Any repeat goes on where the last call stopped, and returns the same deposits. It touches no plan and no other request.

@@ -19,7 +19,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
@@ -345,7 +344,11 @@ func (a *attack) commands(key []tbls.PublicKey) []func() {
 		func() { _, _ = p.Refresh(ctx, key) },
 		func() { _, _ = a.importKeys(whole) },
 		func() { _, _ = p.Import(ctx, whole, 4, a.epoch()+8, planner.ValidatorOptions{}) },
-		func() { p.Beacon = activeChain{a.world}; _, _, _ = p.TopUp(ctx, key, 1e9); p.Beacon = a.world },
+		func() {
+			p.Beacon = registry{a.world, must(deposit.NewCredentials(deposit.Compounding, p.Definition().Withdrawal))}
+			_, _, _ = p.TopUp(ctx, key, 1e9)
+			p.Beacon = a.world
+		},
 		func() { _, _ = p.SetPolicy(ctx, 0, func(to *manifest.Policy) { to.FeeRecipient = duty.Address{3} }) },
 		func() {
 			_ = p.SetRule(ctx, mandate.AutoReplacePolicy{Spares: []id{5}, After: rulesTime, Pause: rulesPause})
@@ -359,21 +362,6 @@ func (a *attack) commands(key []tbls.PublicKey) []func() {
 		func() { time.Sleep(poolDelay); _ = p.ReadAndConfirm(ctx) },
 		func() { _, _ = p.Resume(ctx); _, _ = p.Summary(ctx) },
 	}
-}
-
-// activeChain shows every validator as active, so that a top-up is ordered.
-type activeChain struct{ *world }
-
-func (c activeChain) Validators(
-	ctx context.Context, keys []tbls.PublicKey,
-) (map[tbls.PublicKey]beacon.ValidatorState, error) {
-	states, err := c.world.Validators(ctx, keys)
-	for key, state := range states {
-		state.Status = "active_ongoing"
-		state.Credentials = must(deposit.NewCredentials(deposit.Compounding, c.pool.Definition().Withdrawal))
-		states[key] = state
-	}
-	return states, err
 }
 
 // mend has the auto-replace policy replace a member. A thief gets no such help, since it would move the spared validator.

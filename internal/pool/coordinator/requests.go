@@ -48,7 +48,13 @@ func (p *Pool) ConfirmedStaking(ctx context.Context) ([]requests.Validator, erro
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
 	}
-	return p.staking(keys, seats, custodies)
+	all, err := p.staking(keys, seats, custodies)
+	foreign, unread := (&command{Pool: p}).fundedElsewhere(p.State().InOrder())
+	places := placesOf(keysOf(foreign))
+	for i := range all {
+		_, all[i].MayBeAThiefs = places[all[i].Key]
+	}
+	return all, cmp.Or(err, unread)
 }
 
 // Staking is ConfirmedStaking for a summary that is at hand. Before Izar it asks only about this folder's leanXMSS keys.
@@ -161,16 +167,23 @@ func (p *Pool) IzarKeys() (map[tbls.PublicKey]xmss.PublicKey, error) {
 	return byValidator, err
 }
 
-// checkTakesDeposits fails if Izar has come, or if our beacon node cannot say. A chain that has not begun needs no node.
+// checkTakesDeposits fails if Izar has come or would exit a new validator, or if our beacon node cannot say.
+// A chain that has not begun needs no node.
 func (p *Pool) checkTakesDeposits(ctx context.Context) error {
 	rules, err := p.presentRules(ctx)
-	if err != nil && p.Beacon != nil && p.log.HeadBlock().Time > 0 && p.State().EpochAt(time.Now()) > 0 {
+	switch {
+	case err != nil && p.Beacon != nil && p.log.HeadBlock().Time > 0 && p.State().EpochAt(time.Now()) > 0:
 		return fmt.Errorf("cannot find out whether the chain still takes deposits: %w", err)
-	}
-	if err == nil && rules.HashBased {
+	case err != nil:
+		return nil
+	case rules.HashBased:
 		return errIzarHasCome
 	}
-	return nil
+	chain, err := p.Chain(ctx)
+	if err != nil {
+		return err
+	}
+	return StakeReader(p).CheckTimeToCreate(ctx, chain)
 }
 
 var errIzarHasCome = errors.New("since Izar, the chain only refunds a deposit for a BLS key, and this release writes no other")

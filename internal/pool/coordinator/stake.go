@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
@@ -41,6 +39,10 @@ func (p *Pool) topUp(
 		return nil, nil, err
 	}
 	topUps, err := c.chooseTopUps(keys, gwei)
+	if err != nil {
+		return nil, nil, err
+	}
+	forecast, err := c.forecastTopUps(topUps)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -79,6 +81,12 @@ func (p *Pool) topUp(
 		return nil, nil, err
 	}
 	_, isAbsent := os.Stat(topUps.Path())
+	if isAbsent != nil && forecast.chain != nil {
+		if err := StakeReader(p).Files.Note(forecast.chain, topUps.Path(), forecast.transfers); err != nil {
+			return nil, nil, err
+		}
+	}
+	outcome.Caution = forecast.caution
 	if err := manifest.Save(topUps.Path(), signed); err != nil {
 		return nil, nil, err
 	}
@@ -96,11 +104,11 @@ func (c *command) chooseTopUps(keys []tbls.PublicKey, gwei uint64) (*deposits.To
 		return nil, err
 	}
 	onChain, err := c.OnChain(c.ctx, keysOf(validators))
-	if err == nil {
-		err = cmp.Or(c.checkHeadIsRecent(c.ctx), c.checkTakesDeposits(c.ctx))
-	}
 	if err != nil {
 		return nil, err
+	}
+	if rules, err := c.presentRules(c.ctx); err != nil || rules.HashBased {
+		return nil, cmp.Or(err, errIzarHasCome)
 	}
 	if len(keys) == 0 {
 		validators = filter(validators, func(v *validator) bool { return !v.Halted && !onChain[v.PublicKey].Status.Leaving() })
@@ -109,57 +117,50 @@ func (c *command) chooseTopUps(keys []tbls.PublicKey, gwei uint64) (*deposits.To
 		}
 	}
 	surveyed, err := c.surveyed(validators)
-	if err == nil {
-		err = c.checkSignUnderIzar(validators, onChain)
-	}
 	if err != nil {
 		return nil, err
 	}
 	return deposits.ChooseTopUps(c.folder, surveyed, onChain, gwei)
 }
 
-// checkSignUnderIzar fails if the fork would put some validator's stake under a leanXMSS key of the pool that cannot sign.
-func (c *command) checkSignUnderIzar(validators []*validator, onChain map[tbls.PublicKey]beacon.ValidatorState) error {
-	chain, err := c.Chain(c.ctx)
-	if err != nil || !c.mayHaveRegistered(chain.RulesIn(c.State().EpochAt(time.Now()))) {
-		return err
+// topUpForecast is what the forecast says of some top-ups. It has no chain if they cannot matter to that.
+type topUpForecast struct {
+	chain     *requests.Chain
+	transfers []requests.Transfer
+	caution   error
+}
+
+// forecastTopUps fails if the deposits would be paid out, or come under a key that cannot sign, or have Izar exit stake.
+func (c *command) forecastTopUps(topUps *deposits.TopUps) (f topUpForecast, _ error) {
+	if len(topUps.Orders) == 0 {
+		return f, nil
+	}
+	clock, err := c.Chain(c.ctx)
+	if err != nil {
+		return f, err
 	}
 	staking, err := c.ConfirmedStaking(c.ctx)
 	if err != nil {
-		return err
+		return f, err
 	}
-	then := requests.Chain{Epoch: c.State().EpochAt(time.Now()), Izar: requests.ForkEpoch(chain, duty.Izar)}
-	barred := map[tbls.PublicKey]error{}
-	for _, v := range staking {
-		if standing := then.StandingAtFork(v.Evidence); v.Renewal != nil && standing != survey.Signs {
-			barred[v.Key] = standing.Err()
-		}
+	reader, isTopped := StakeReader(c.Pool), map[tbls.PublicKey]bool{}
+	reader.SkipsIzar = !requests.MayBeRegistered(staking)
+	matters := !reader.SkipsIzar || requests.ForkEpoch(clock, duty.Izar) != requests.Undated
+	for _, order := range topUps.Orders {
+		isTopped[order.Key.BLS], matters = true, matters || order.Credentials[0] == deposit.Compounding
 	}
-	if len(barred) == 0 {
-		return nil
+	if !matters { // the chain pays out all that type 0x01 has over a full stake, which the command says
+		return f, nil
 	}
-	registrations, unread := c.registrationsOf(c.ctx, c.State().InOrder())
-	states, err := c.OnChain(c.ctx, slices.Collect(maps.Keys(barred)))
-	if err = cmp.Or(unread, err); err != nil {
-		return fmt.Errorf("a leanXMSS key of the pool cannot sign, and we cannot tell whose stake Izar would put under it: %w", err)
+	if f.chain, err = reader.Read(c.ctx, staking); err != nil {
+		return f, fmt.Errorf("no deposit was written, since we cannot tell what is on its way to these validators: %w", err)
 	}
-	targetOf, whyNot := map[duty.ValidatorIndex]duty.ValidatorIndex{}, map[duty.ValidatorIndex]error{}
-	for _, r := range registrations {
-		targetOf[r.Validator] = r.Target
+	f.chain.Without(topUps.Path())
+	stakes := filter(f.chain.Stakes, func(s *requests.Stake) bool { return isTopped[s.Key] })
+	if f.transfers, f.caution, err = f.chain.TopUps(stakes, topUps.Orders[0].Gwei); err != nil {
+		return f, fmt.Errorf("no deposit was written: %w", err)
 	}
-	for key, state := range states {
-		if target, isRegistered := targetOf[state.Index]; isRegistered && target == state.Index && !state.Status.Leaving() {
-			whyNot[target] = barred[key]
-		}
-	}
-	for _, v := range validators {
-		state := onChain[v.PublicKey]
-		if target, isRegistered := targetOf[state.Index]; isRegistered && state.Status.Staked() && whyNot[target] != nil {
-			return fmt.Errorf("validator %v: Izar would put its stake under the key of validator %d, and %w; no deposit was written. "+
-				"See `splitkey pool izar check`", v.PublicKey, target, whyNot[target])
-		}
-	}
-	return nil
+	return f, nil
 }
 
 // Freeing is what Free has done.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
 	"github.com/splitkey/splitkey/internal/keys/sharedb"
 	"github.com/splitkey/splitkey/internal/lab/tier"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -174,9 +176,19 @@ func (r registry) Validators(
 ) (map[tbls.PublicKey]beacon.ValidatorState, error) {
 	known := map[tbls.PublicKey]beacon.ValidatorState{}
 	for _, key := range keys {
-		known[key] = beacon.ValidatorState{Status: "active_ongoing", Credentials: r.credentials}
+		at := slices.IndexFunc(r.pool.State().InOrder(), func(v *poolstate.Validator) bool { return v.PublicKey == key })
+		known[key] = beacon.ValidatorState{Index: duty.ValidatorIndex(at), Status: "active_ongoing", Credentials: r.credentials}
 	}
 	return known, nil
+}
+
+func (r registry) Accounts(_ context.Context, indices []duty.ValidatorIndex, _ ...beacon.ValidatorStatus) (all []beacon.Account, _ error) {
+	for _, index := range indices {
+		a := beacon.Account{Index: index, Status: "active_ongoing", Gwei: 32 * deposit.GweiPerEther}
+		a.Validator.Withdrawal, a.Validator.PublicKey = r.credentials, beacon.ListedKey(r.pool.State().InOrder()[index].PublicKey)
+		all = append(all, a)
+	}
+	return all, nil
 }
 
 func (w *world) topUp(credentials deposit.Credentials) (*report.Outcome, error) {

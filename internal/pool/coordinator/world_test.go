@@ -269,6 +269,12 @@ func (w *world) Withdrawn(_ context.Context, keys []tbls.PublicKey) ([]tbls.Publ
 
 func (*world) PQRegistrations(context.Context) ([]beacon.PQRegistration, error) { return nil, nil }
 
+func (*world) RequestState(context.Context) (beacon.RequestState, error) {
+	return beacon.RequestState{}, nil
+}
+
+func (*world) QueuedDeposits(context.Context) (beacon.DepositQueue, error) { return nil, nil }
+
 func (*world) SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error) {
 	return nil, nil
 }

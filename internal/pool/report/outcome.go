@@ -31,6 +31,7 @@ type Outcome struct {
 	Resumed   bool          // an earlier command made some of the validators in Deposits
 	Repeated  bool          // the log allowed some of the top-ups in Deposits before this command
 	Rewritten bool          // and this folder had their file already
+	Caution   error         // what the top-ups in Deposits do to a plan for Izar
 	NoDeposit int           // how many of those that are done were reshared, and still have no deposit here
 
 	Unchanged int     // how many of those that are done were imported before, and have got no new doppelganger check
@@ -144,6 +145,9 @@ func (o *Outcome) String() string {
 	if o.Repeated {
 		b.WriteString("WARNING: This top-up was ordered before, so these deposits may have been sent already, from this " +
 			"folder or another. Look at the balances, and at the queue of deposits, first: each sending costs again.\n")
+	}
+	if o.Caution != nil {
+		fmt.Fprintf(&b, "WARNING: With this top-up, %v. Once it is sent, run `splitkey pool izar plan`, `create` and `register` again.\n", o.Caution)
 	}
 	for _, path := range o.Recovered {
 		fmt.Fprintf(&b, "The deposits in %s may have been sent already: "+

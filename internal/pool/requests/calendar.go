@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -61,6 +62,52 @@ func (c *Chain) checkOpen(timing Timing) error {
 	return nil
 }
 
+// closesIn returns the epoch by which a request must have left the contract's queue. The fork must have a date.
+func (c *Chain) closesIn() duty.Epoch {
+	lead := duty.Epoch(finalityEpochs)
+	if c.Public {
+		lead = ClosingEpochs
+	}
+	return max(c.Izar, lead) - lead
+}
+
+// creditedIn returns the first epoch in which the chain can credit a deposit that is sent now.
+func (c *Chain) creditedIn() duty.Epoch {
+	var gwei uint64
+	for _, d := range c.deposits {
+		gwei += d.Gwei
+	}
+	return c.Epoch + finalityEpochs + duty.Epoch(gwei/churnGwei)
+}
+
+// ErrNoTimeToDeposit says that Izar would come between a deposit and its use.
+var ErrNoTimeToDeposit = errors.New("the Izar fork is too near for a deposit")
+
+func (c *Chain) checkCreditedInTime() error {
+	if credited := c.creditedIn(); credited >= c.Izar {
+		return fmt.Errorf("%w: it comes in epoch %d, and the chain would credit none before epoch %d", ErrNoTimeToDeposit, c.Izar, credited)
+	}
+	return nil
+}
+
+// CheckTimeToCreate fails unless a validator whose deposit is sent now can be active and registered before Izar.
+// That fork would exit it, and hold its stake. It asks the node only if the fork has a date.
+func (r Reader) CheckTimeToCreate(ctx context.Context, clock *duty.Chain) (err error) {
+	present, _ := clock.SlotAt(time.Now())
+	c := chainIn(clock, present)
+	if c.Public = r.Public; c.Izar == Undated {
+		return nil
+	}
+	if c.deposits, err = r.Beacon.QueuedDeposits(ctx); err != nil {
+		return fmt.Errorf("cannot find out whether a deposit would come in time for Izar: %w", err)
+	}
+	if active := c.creditedIn() + exitEpochs; active >= c.closesIn() {
+		return fmt.Errorf("%w: a new validator would not be active before epoch %d, and must be registered by epoch %d, "+
+			"or the fork exits it and holds its stake", ErrNoTimeToDeposit, active, c.closesIn())
+	}
+	return nil
+}
+
 func (c *Chain) epochLength() time.Duration { return time.Duration(c.slotsPerEpoch) * c.slotLength }
 
 // dequeuedIn returns the first epoch in which a block can take the request at a place, or nil while Heze has no date.
@@ -96,11 +143,8 @@ func (c *Chain) Queue(more int) *Queue {
 		return nil
 	}
 	q := &Queue{State: c.Contract, Length: c.QueueLength, Ours: more}
-	if lead := duty.Epoch(finalityEpochs); c.Izar != Undated {
-		if c.Public {
-			lead = ClosingEpochs
-		}
-		q.ClosesIn = new(max(c.Izar, lead) - lead)
+	if c.Izar != Undated {
+		q.ClosesIn = new(c.closesIn())
 	}
 	for index, place := range c.places {
 		if find(c.Stakes, index) != nil {

@@ -12,13 +12,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
-	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -73,25 +71,35 @@ func Write(poolDir, kind string, chainID uint64, all []Request) (Written, error)
 	} else if err := checkInNoOtherSet(poolDir, kind, transactions); err != nil {
 		return w, err
 	}
-	draft := w.Dir + draftSuffix
-	err := errors.Join(os.RemoveAll(draft), os.MkdirAll(draft, 0o700))
+	into, err := w.Dir, error(nil) // a repeat replaces each file, so that the set is there at every moment
+	if !w.Again {
+		into += draftSuffix
+		err = os.RemoveAll(into)
+	}
 	for i := 0; i < len(batches) && err == nil; i++ {
 		name := fmt.Sprintf("safe-%0*d-%v.json", len(strconv.Itoa(len(batches))), i+1, batches[i][0].From)
 		title := fmt.Sprintf("Splitkey %s, batch %d of %d", kind, i+1, len(batches))
-		err = os.WriteFile(filepath.Join(draft, name), encode(safeBatch(title, chainID, batches[i], time.Now())), 0o600)
+		err = disk.Save(filepath.Join(into, name), encode(safeBatch(title, chainID, batches[i], time.Now())))
 	}
 	for address, calls := range plainCalls(all) {
 		w.CallFiles = append(w.CallFiles, filepath.Join(w.Dir, CallsFile(address)))
-		err = cmp.Or(err, os.WriteFile(filepath.Join(draft, CallsFile(address)), encode(calls), 0o600))
+		err = cmp.Or(err, disk.Save(filepath.Join(into, CallsFile(address)), encode(calls)))
 	}
 	slices.Sort(w.CallFiles)
 	if err == nil {
-		err = errors.Join(disk.Save(filepath.Join(draft, TransactionsFile), list), os.RemoveAll(w.Dir))
+		err = disk.Save(filepath.Join(into, TransactionsFile), list)
+	}
+	if err != nil || w.Again {
+		return w, err
+	}
+	sets, err := disk.OS(filepath.Dir(w.Dir))
+	if err == nil {
+		err = os.Rename(into, w.Dir)
 	}
 	if err != nil {
 		return w, err
 	}
-	return w, os.Rename(draft, w.Dir)
+	return w, sets.SyncDir()
 }
 
 // CallsFile names the file with the calls that a contract must make.
@@ -129,27 +137,15 @@ func checkInNoOtherSet(poolDir, kind string, transactions []Transaction) error {
 	for _, t := range transactions {
 		asked[string(t.Data)] = true
 	}
-	sets, _ := os.ReadDir(filepath.Join(poolDir, Dir)) // there is none before the first request
+	sets, err := readSets(poolDir, isOfWithdrawals)
 	for _, set := range sets {
-		path := filepath.Join(poolDir, Dir, set.Name(), TransactionsFile)
-		if _, missing := os.Stat(path); missing != nil || !strings.HasPrefix(set.Name(), kind+"-") || filepath.Ext(set.Name()) == draftSuffix {
-			continue
-		}
-		text, err := typed.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		earlier, err := typed.JSONList[Transaction](text)
-		if err != nil {
-			return fmt.Errorf("%s is damaged; move its folder away if you will not send it: %w", path, err)
-		}
-		for _, t := range earlier {
+		for _, t := range set.transactions {
 			if asked[string(t.Data)] {
-				return fmt.Errorf("nothing was written, since %s has one of these already (%s): %w", path, t.What, ErrWrittenBefore)
+				return fmt.Errorf("nothing was written, since %s has one of these already (%s): %w", filepath.Join(poolDir, set.path), t.What, ErrWrittenBefore)
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 // CheckNeverWritten fails if a pool's folder has a transaction that registers a leanXMSS key. A wallet may hold it for days.

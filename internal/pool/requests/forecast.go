@@ -1,7 +1,6 @@
 package requests
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -76,6 +75,9 @@ const (
 	// Its first deposit waits in the chain's queue, so it has no index and cannot be registered: run `plan`, `create` and
 	// `register` once the chain has it.
 	DepositQueued Fate = "deposit_queued"
+	// Exited, if a file under `requests/` or `top-ups/` is sent that the chain does not show yet: move that away, or send it
+	// and run `plan`, `create` and `register`.
+	Unsent Fate = "unsent_file"
 	// It is an outside validator, and its stake stays with another program's key: run `plan`, `create` and `register`.
 	StaysOutside Fate = "stays_outside"
 )
@@ -103,6 +105,7 @@ var Fates = []FateMeaning{
 	{TargetUnfit, "exited: the target is leaving, or is not registered for itself"},
 	{NoRoom, "exited with stake: the target's cap leaves no room for it"},
 	{Dropped, "exited with stake: the fork drops a pending consolidation whose target has no key of its own"},
+	{Unsent, "exited with stake once the written requests and top-ups are sent: send those and plan again, or move them away"},
 	{Inactive, "exited: the chain consolidates only a source that is active by the fork"},
 	{DepositQueued, "left out: the first deposit still waits in the chain's queue, and no registration can come before it"},
 	{Queued, "exited: the request, or the target's, still waits in the contract's queue"},
@@ -127,7 +130,8 @@ func (f Fate) IsWell() bool {
 
 // Exits reports whether the fork would exit the validator while it still has stake.
 func (f Fate) Exits() bool {
-	return f == Queued || f == NotFinal || f == Unregistered || f == NoAddress || f == TargetUnfit || f == NoRoom || f == Inactive || f == Dropped
+	return f == Queued || f == NotFinal || f == Unregistered || f == NoAddress || f == TargetUnfit || f == NoRoom || f == Inactive || f == Dropped ||
+		f == Unsent
 }
 
 // Verdict is one validator's fate.
@@ -136,7 +140,7 @@ type Verdict struct {
 	Index   duty.ValidatorIndex  `json:"index"`
 	Fate    Fate                 `json:"fate"`
 	Target  *duty.ValidatorIndex `json:"target_index,omitempty"` // of a consolidation
-	Outside bool                 `json:"outside,omitempty"`      // another program runs it
+	Outside bool                 `json:"outside,omitempty"`      // the pool does not run it
 	// Place is that of its last request in the contract's queue, from 1 on. It is 0 once the latest block has taken that.
 	Place *uint64 `json:"queue_place,omitempty"`
 	// Unbacked are the members that show no backup of their part of its key, if fewer than three show one.
@@ -156,71 +160,15 @@ type Forecast struct {
 	Count
 	NotOnChain int       `json:"not_on_chain"`
 	Queue      *Queue    `json:"queue,omitempty"`
-	Validators []Verdict `json:"validators"` // by index, and then the stranded ones
+	Validators []Verdict `json:"validators"` // by index; then unlisted sources with their targets' addresses, and stranded ones
 }
 
-// upgrade follows the specification's upgrade_to_izar for the validators that concern a pool.
-type upgrade struct {
-	*Chain
-	capEther   uint16 // that the pool wants; zero if any will do
-	registered map[duty.ValidatorIndex]*beacon.PQRegistration
-	filledGwei map[duty.ValidatorIndex]uint64 // what its sources bring each target
-	leftOver   map[duty.ValidatorIndex]bool   // sources that keep stake for lack of room
-}
-
-func (c *Chain) upgrade(capEther uint16) *upgrade {
-	u := &upgrade{
-		c, capEther, map[duty.ValidatorIndex]*beacon.PQRegistration{}, map[duty.ValidatorIndex]uint64{}, map[duty.ValidatorIndex]bool{},
-	}
-	for i, r := range c.Registrations {
-		u.registered[r.Validator] = &c.Registrations[i]
-	}
-	for _, r := range c.Registrations {
-		source, target := c.stake(r.Validator), c.stake(r.Target)
-		if source == target || source.Status.Leaving() || !u.isTarget(target) {
-			continue
-		}
-		moved := min(source.weight(), u.room(target))
-		u.filledGwei[target.Index] += moved
-		u.leftOver[source.Index] = moved == 0 || source.weight()-moved >= slackGwei
-	}
-	return u
-}
-
-func (c *Chain) stake(index duty.ValidatorIndex) *Stake {
-	return cmp.Or(find(c.Stakes, index), find(c.Others, index))
-}
-
-// weight returns the stake that a validator will bring to the fork. The sweep takes all over 32 ETH from type 0x01.
-func (s *Stake) weight() uint64 {
-	if s.Credentials[0] != deposit.Compounding {
-		return min(s.Gwei+s.QueuedGwei, leastStakeGwei)
-	}
-	return s.Gwei - min(s.Gwei, s.LeavingGwei) + s.ArrivingGwei + s.QueuedGwei
-}
-
-// isTarget reports whether a validator is registered for itself, and stays.
-func (u *upgrade) isTarget(s *Stake) bool {
-	r := u.registered[s.Index]
-	return r != nil && r.Target == s.Index && !s.Status.Leaving()
-}
-
-// room returns how much more a target takes. Its cap is get_upgrade_sweep_threshold.
-func (u *upgrade) room(target *Stake) uint64 {
-	ether := uint64(u.registered[target.Index].CapEther)
-	if ether < LeastCap || ether > MostCap {
-		if ether = LeastCap; target.Credentials[0] == deposit.Compounding {
-			ether = mostCompoundedEther
-		}
-	}
-	capGwei := ether * deposit.GweiPerEther
-	return capGwei - min(capGwei, target.weight()+target.LeavingGwei+u.filledGwei[target.Index])
-}
-
-func (u *upgrade) fate(s *Stake) Fate {
-	switch r, standing := u.registered[s.Index], u.StandingAtFork(s.Evidence); {
-	case u.isPendingAtFork(s) && !u.isTarget(s.into):
+func (o *outlook) fate(s *Stake) Fate {
+	switch r, standing := o.registered[s.Index], o.StandingAtFork(s.Evidence); {
+	case o.isPendingAtFork(s) && !o.isTarget(o.heir(s)):
 		return Dropped
+	case o.isPendingAtFork(s) && o.leftOver(s):
+		return NoRoom
 	case s.Status.Leaving() && s.hasAddress():
 		return Leaving
 	case !s.hasAddress():
@@ -228,7 +176,7 @@ func (u *upgrade) fate(s *Stake) Fate {
 	case r == nil:
 		return Unregistered
 	case r.Target != s.Index:
-		return u.sourcesFate(s, r)
+		return o.sourcesFate(s, r)
 	case s.IsOutside:
 		return StaysOutside
 	case standing == survey.Lost:
@@ -243,43 +191,43 @@ func (u *upgrade) fate(s *Stake) Fate {
 		return WrongKey
 	case standing == survey.Unseen:
 		return KeyUnseen
-	case r.Slot > u.FinalSlot && r.Slot != queuedSlot:
+	case r.Slot > o.FinalSlot && r.Slot != queuedSlot:
 		return NotFinal
 	case r.VRFRoot != s.XMSS.VRFRoot:
 		return WrongVRFRoot
-	case u.capEther != 0 && r.CapEther != u.capEther:
+	case o.capEther != 0 && r.CapEther != o.capEther:
 		return WrongCap
-	case r.Slot > u.FinalSlot:
+	case r.Slot > o.FinalSlot:
 		return Queued
 	}
 	return Crosses
 }
 
-func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
-	target := u.stake(r.Target)
-	isOurs := find(u.Stakes, r.Target) != nil && !target.IsOutside
+func (o *outlook) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
+	target := o.stake(r.Target)
+	isOurs := find(o.Stakes, r.Target) != nil && !target.IsOutside
 	written := r.Slot
-	if u.isTarget(target) {
-		written = max(written, u.registered[r.Target].Slot)
+	if o.isTarget(target) {
+		written = max(written, o.registered[r.Target].Slot)
 	}
 	switch {
 	case target.Credentials.Address() != s.Credentials.Address():
 		return GivenAway
-	case !u.isTarget(target):
+	case !o.isTarget(target):
 		return TargetUnfit
-	case u.stoppedKeys[u.registered[r.Target].Key], isOurs && (!u.hasLiveKey(target) || target.XMSS.Key != u.registered[r.Target].Key):
+	case o.stoppedKeys[o.registered[r.Target].Key], isOurs && (!o.hasLiveKey(target) || target.XMSS.Key != o.registered[r.Target].Key):
 		return TargetUnsigned
-	case isOurs && find(u.Stakes, s.Index) != nil && u.customersFromFork(target) != u.customersFromFork(s):
+	case isOurs && find(o.Stakes, s.Index) != nil && o.customersFromFork(target) != o.customersFromFork(s):
 		return OtherCustomer
 	case !isOurs && s.IsOutside:
 		return StaysOutside
-	case u.leftOver[s.Index]:
+	case o.leftOver(s):
 		return NoRoom
-	case written > u.FinalSlot && written == queuedSlot:
+	case written > o.FinalSlot && written == queuedSlot:
 		return Queued
-	case written > u.FinalSlot:
+	case written > o.FinalSlot:
 		return NotFinal
-	case s.Activation > u.Izar:
+	case s.Activation > o.Izar:
 		return Inactive
 	case !isOurs:
 		return MovesOut
@@ -289,21 +237,31 @@ func (u *upgrade) sourcesFate(s *Stake, r *beacon.PQRegistration) Fate {
 
 // Forecast holds each registration against the pool's certificates. A cap of zero means that any cap will do.
 func (c *Chain) Forecast(capEther uint16) Forecast {
-	f := Forecast{Count: Count{Fates: map[Fate]int{}}, NotOnChain: c.Unknown + len(c.Unlisted), Queue: c.Queue(0), Validators: make([]Verdict, len(c.Stakes))}
+	f := Forecast{Count: Count{Fates: map[Fate]int{}}, NotOnChain: c.Unknown + len(c.Unlisted), Queue: c.Queue(0)}
 	if c.Izar != Undated {
 		f.Epoch = &c.Izar
 	}
-	u := c.upgrade(capEther)
-	for i, s := range c.Stakes {
-		fate := u.fate(s)
-		f.Validators[i] = Verdict{Key: s.Key, Index: s.Index, Fate: fate, Outside: s.IsOutside}
-		if r := u.registered[s.Index]; r != nil && r.Target != s.Index {
+	o, isAtRisk := c.play(capEther), map[duty.ValidatorIndex]bool{}
+	if len(c.written) > 0 {
+		for _, h := range harmsBetween(c, c.withWritten()) {
+			isAtRisk[h.Stake.Index] = isAtRisk[h.Stake.Index] || h.Loss == Exited
+		}
+	}
+	counted := slices.DeleteFunc(c.all(), func(s *Stake) bool { return !o.counts(s) && !isAtRisk[s.Index] })
+	f.Validators = make([]Verdict, len(counted))
+	for i, s := range counted {
+		fate := o.fate(s)
+		if isAtRisk[s.Index] && (fate.IsWell() || !o.counts(s)) {
+			fate = Unsent
+		}
+		f.Validators[i] = Verdict{Key: s.Key, Index: s.Index, Fate: fate, Outside: s.IsOutside || i >= len(c.Stakes)}
+		if r := o.registered[s.Index]; r != nil && r.Target != s.Index {
 			f.Validators[i].Target = &r.Target
 		}
 		if place, isQueued := c.places[s.Index]; isQueued {
 			f.Validators[i].Place = &place
 		}
-		if u.isTarget(s) && c.hasLiveKey(s) && len(s.Members)-len(s.XMSSUnbacked) < txmss.Threshold {
+		if o.isTarget(s) && c.hasLiveKey(s) && len(s.Members)-len(s.XMSSUnbacked) < txmss.Threshold {
 			f.Validators[i].Unbacked = s.XMSSUnbacked
 		}
 		f.Fates[fate]++

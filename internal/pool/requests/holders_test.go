@@ -37,8 +37,7 @@ func TestNoStakeGoesToAnotherCustomer(t *testing.T) {
 
 func TestAConsolidationOfAllIntoASourceDoesNotEndItsTarget(t *testing.T) {
 	c := registered(MostCap, 32, 32, 32)
-	c.Forget(c.Stakes, c.Stakes[1].Key)
-	if _, err := c.Consolidate(c.Stakes[0], c.Stakes[1]); !strings.Contains(fmt.Sprint(err), "validator 1 is to be consolidated into it") {
+	if _, err := c.consolidateInto(c.Stakes[1], c.Stakes[0], c.Stakes[2]); !strings.Contains(fmt.Sprint(err), "validator 1 is to be consolidated into validator 0") {
 		t.Error(err)
 	}
 }
@@ -59,12 +58,11 @@ func TestARenewedTargetPassesAStoppedSourceOn(t *testing.T) {
 		r.validators[0].Customer, r.validators[1].Stopped, r.validators[2].Customer = "acme", true, "acme"
 		r.runTo(6.1)
 		c := r.read()
-		renewal, err := c.Consolidate(c.Stakes[0], c.Stakes[1])
+		renewal, err := c.consolidateInto(c.Stakes[1], c.Stakes[0])
 		if err != nil {
 			r.Fatal(err)
 		}
-		renewal.Value = leastFee
-		r.sendAll(append(renewal.First, renewal)...)
+		r.sendAll(renewal...)
 		if ether := r.cross(); !slices.Equal(ether, []int{0, 0, 96}) {
 			r.Errorf("after the fork: %v", ether)
 		}

@@ -13,3 +13,8 @@ func IzarIsNear(chain *duty.Chain, now time.Time) bool {
 	rules := chain.RulesAt(slot)
 	return rules.HashBased || rules.Name == duty.Heze || slices.ContainsFunc(chain.Forks(), func(f duty.Fork) bool { return f.Name == duty.Izar })
 }
+
+// MayBeRegistered reports whether a pool has a leanXMSS key, by its folder or by the members. With none it has no target.
+func MayBeRegistered(validators []Validator) bool {
+	return slices.ContainsFunc(validators, func(v Validator) bool { return v.XMSS != nil || v.XMSSBegun })
+}

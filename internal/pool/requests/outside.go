@@ -117,8 +117,7 @@ func (c *Chain) addOutside(ctx context.Context, node Registry, listed map[duty.V
 			return errTwoKeys(s.Index)
 		}
 	}
-	c.Stakes = append(c.Stakes, stakes...)
-	slices.SortFunc(c.Stakes, func(a, b *Stake) int { return cmp.Compare(a.Index, b.Index) })
+	c.Stakes = sorted(append(c.Stakes, stakes...))
 	c.ownFrom = max(0, slices.IndexFunc(c.Stakes, func(s *Stake) bool { return !s.IsOutside }))
 	return nil
 }

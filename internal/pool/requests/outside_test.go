@@ -86,8 +86,9 @@ func TestEachSourceGoesIntoATargetWithItsAddressAndRoom(t *testing.T) {
 	targets, sources := c.Stakes[:3], c.Stakes[3:]
 	targets[0].Credentials[31]++
 	sources[2].Credentials[31]++
+	choose := c.Chooser(targets)
 	for i, want := range []duty.ValidatorIndex{1, 2, 0} {
-		target := ChooseTarget(sources[i], targets)
+		target := choose(sources[i])
 		if _, err := c.Consolidate(sources[i], target); err != nil || target.Index != want {
 			t.Errorf("source %d went into %d, want %d: %v", i, target.Index, want, err)
 		}

@@ -77,10 +77,12 @@ func (s *Stake) isStuck() bool { return s.Silent > 0 && s.XMSS == nil && !s.XMSS
 // planning is a plan in the making.
 type planning struct {
 	Plan
-	now  *upgrade // of the chain as it is
-	then *upgrade // once each of our keys is registered as it should be
+	now  *outlook // of the chain as it is
+	then *outlook // once each of our keys is registered as it should be
 	load map[cluster.OperatorID]int
-	pace pace
+	// isHeir has the targets of the consolidations that the fork drops unless those have keys.
+	isHeir map[duty.ValidatorIndex]bool
+	pace   pace
 }
 
 // holder is whose some stake is. Only one holder's validators are consolidated.
@@ -102,17 +104,22 @@ func (c *Chain) customersFromFork(s *Stake) string {
 // Plan packs the validators of each holder into as few targets as the cap allows.
 func (c *Chain) Plan(capEther uint16) *Plan {
 	p := &planning{
-		Plan: Plan{CapEther: capEther}, now: c.upgrade(capEther), then: c.withKeysRegistered(capEther).upgrade(capEther),
-		load: map[cluster.OperatorID]int{},
+		Plan: Plan{CapEther: capEther}, now: c.play(capEther), then: c.withKeysRegistered(capEther).play(capEther),
+		load: map[cluster.OperatorID]int{}, isHeir: map[duty.ValidatorIndex]bool{},
 	}
 	var holders []holder
 	byHolder, counted := map[holder][]*Stake{}, map[duty.ValidatorIndex]bool{}
-	for i := range c.Registrations {
-		if r := &c.Registrations[i]; c.countsOnTarget(r) {
-			counted[r.Target] = true
+	all := p.now.counted()
+	for _, s := range all {
+		if heir := p.now.heir(s); heir != nil && s.into == nil {
+			counted[heir.Index] = true
 		}
 	}
-	for _, s := range c.Stakes {
+	for _, s := range all {
+		if c.isPendingAtFork(s) {
+			p.awaitAtFork(s)
+			continue
+		}
 		fate := p.then.fate(s)
 		if s.IsOutside && fate != Leaving && p.then.isTarget(s) && counted[s.Index] {
 			p.Unplaced = append(p.Unplaced, Unplaced{s, "it has a key of its own, and Izar would exit its sources if it became a source itself: " +
@@ -121,22 +128,21 @@ func (c *Chain) Plan(capEther uint16) *Plan {
 		}
 		switch fate {
 		case Leaving, MovesOut:
-		case Dropped:
-			if !p.canBeTarget(s.into) {
-				p.Unplaced = append(p.Unplaced, Unplaced{s, "the target of its pending consolidation needs a key, and so four members that can sign"})
-			}
 		case NoAddress:
 			p.Unplaced = append(p.Unplaced, Unplaced{s, "it has no withdrawal address"})
 		case UnknownKey, TargetUnsigned:
 			p.Unplaced = append(p.Unplaced, Unplaced{s, "it or its target has registered a key of which this folder has no certificate"})
 		default:
 			h := holder{s.Credentials.Address(), c.customersFromFork(s)}
+			if find(c.Stakes, s.Index) == nil { // no list names it, so it stays with the customer that it was to go to
+				h.customer = c.customersFromFork(p.now.heir(s))
+			}
 			if byHolder[h] = append(byHolder[h], s); len(byHolder[h]) == 1 {
 				holders = append(holders, h)
 			}
 		}
 	}
-	p.pace = c.Speeds.pace(byHolder, capEther)
+	p.pace = c.Speeds.pace(byHolder, capEther, p.now.weight)
 	for _, h := range holders {
 		// The favourites spread the keys over the operators, but small ones can leave no room for a large source.
 		stakes := byHolder[h]
@@ -148,13 +154,27 @@ func (c *Chain) Plan(capEther uint16) *Plan {
 	return &p.Plan
 }
 
+// awaitAtFork plans for a source whose consolidation will be pending at the fork. No request can send it elsewhere.
+func (p *planning) awaitAtFork(s *Stake) {
+	heir := p.now.heir(s)
+	p.isHeir[heir.Index] = true
+	switch needed := p.now.held(heir) + heir.LeavingGwei; {
+	case !p.then.isTarget(heir) && !p.canBeTarget(heir):
+		p.Unplaced = append(p.Unplaced, Unplaced{s, "the target of its pending consolidation needs a key, and so four members that can sign"})
+	case find(p.now.Stakes, heir.Index) != nil && needed >= uint64(p.CapEther)*deposit.GweiPerEther+slackGwei:
+		p.Unplaced = append(p.Unplaced, Unplaced{s, fmt.Sprintf("the target of its pending consolidation needs a --cap of %d ETH or more",
+			(needed+deposit.GweiPerEther-1)/deposit.GweiPerEther)})
+	}
+}
+
 // withKeysRegistered returns the chain as it will be once all that it has, and the right registration of each key, is final.
 func (c *Chain) withKeysRegistered(capEther uint16) *Chain {
 	then := *c
 	then.FinalSlot = math.MaxUint64
 	then.Registrations = slices.DeleteFunc(slices.Clone(c.Registrations), func(r beacon.PQRegistration) bool {
 		s := c.stake(r.Validator)
-		return c.hasLiveKey(s) || (c.StandingAtFork(s.Evidence).IsBarred() || c.stoppedKeys[r.Key]) && r.Target == r.Validator
+		isBarred := find(c.Stakes, s.Index) != nil && c.StandingAtFork(s.Evidence).IsBarred()
+		return c.hasLiveKey(s) || (isBarred || c.stoppedKeys[r.Key]) && r.Target == r.Validator
 	})
 	for _, s := range c.Stakes {
 		if c.hasLiveKey(s) {
@@ -173,12 +193,12 @@ func (p *planning) pack(stakes, favourites []*Stake) (packed Plan) {
 		roomGwei += t.roomGwei
 	}
 	for _, s := range free {
-		freeGwei += s.weight()
+		freeGwei += p.now.weight(s)
 	}
 	promote := func(s *Stake) {
 		t := p.newTarget(s)
 		targets, free = append(targets, t), slices.DeleteFunc(free, func(other *Stake) bool { return other == s })
-		roomGwei, freeGwei = roomGwei+t.roomGwei, freeGwei-s.weight()
+		roomGwei, freeGwei = roomGwei+t.roomGwei, freeGwei-p.now.weight(s)
 	}
 	for _, s := range favourites {
 		if roomGwei < freeGwei && slices.Contains(free, s) {
@@ -186,14 +206,14 @@ func (p *planning) pack(stakes, favourites []*Stake) (packed Plan) {
 		}
 	}
 	// The heaviest go first. One that fits nowhere gets a key of its own, or else has another get one.
-	slices.SortStableFunc(free, func(a, b *Stake) int { return cmp.Compare(b.weight(), a.weight()) })
+	slices.SortStableFunc(free, func(a, b *Stake) int { return cmp.Compare(p.now.weight(b), p.now.weight(a)) })
 	for len(free) > 0 {
 		s := free[0]
-		holds := func(other *Stake) bool { return p.canBeTarget(other) && p.newTarget(other).roomGwei >= s.weight() }
-		if at := slices.IndexFunc(targets, func(t *Target) bool { return t.roomGwei >= s.weight() }); at >= 0 {
+		holds := func(other *Stake) bool { return p.canBeTarget(other) && p.newTarget(other).roomGwei >= p.now.weight(s) }
+		if at := slices.IndexFunc(targets, func(t *Target) bool { return t.roomGwei >= p.now.weight(s) }); at >= 0 {
 			t := targets[at]
-			t.add(s)
-			t.Unwritten, t.roomGwei, free = append(t.Unwritten, s), t.roomGwei-s.weight(), free[1:]
+			p.add(t, s)
+			t.Unwritten, t.roomGwei, free = append(t.Unwritten, s), t.roomGwei-p.now.weight(s), free[1:]
 		} else if p.canBeTarget(s) {
 			promote(s)
 		} else if at := slices.IndexFunc(free, holds); at >= 0 {
@@ -207,21 +227,24 @@ func (p *planning) pack(stakes, favourites []*Stake) (packed Plan) {
 }
 
 const noTarget = "its withdrawal address and customer have no active validator of four members that can sign at the fork, " +
-	"and has room for it: see `splitkey pool status` and `splitkey pool resize`"
+	"and has room for it: see `splitkey pool status` and `splitkey pool resize`. A worn key takes none, nor does a validator " +
+	"that a delegated key has ordered from another folder, unless you name it to `splitkey pool izar create`"
 
 func (p *planning) canBeTarget(s *Stake) bool {
-	return len(s.Members) == txmss.Members && s.Status.Active() && p.now.StandingAtFork(s.Evidence) == survey.Signs
+	return len(s.Members) == txmss.Members && s.Status.Active() && !s.Status.Leaving() && s.checkIsOurs() == nil &&
+		p.now.StandingAtFork(s.Evidence) == survey.Signs
 }
 
-func (t *Target) add(source *Stake) {
-	t.Sources, t.PlannedGwei = append(t.Sources, source), t.PlannedGwei+source.weight()
+func (p *planning) add(t *Target, source *Stake) {
+	t.Sources, t.PlannedGwei = append(t.Sources, source), t.PlannedGwei+p.now.weight(source)
 }
 
-// newTarget gives no room to a validator that is not active yet, since the chain would ignore its sources.
+// newTarget gives no room to a validator that is not active yet, since the chain would ignore its sources, nor to
+// a worn key. Half of the slack is for rewards, and the other half for those that are still to come.
 func (p *planning) newTarget(s *Stake) *Target {
-	t := &Target{Stake: s, PlannedGwei: s.weight(), isUnseen: p.now.StandingAtFork(s.Evidence) == survey.Unseen}
-	if capGwei := uint64(p.CapEther) * deposit.GweiPerEther; s.Status.Active() {
-		t.roomGwei = capGwei - min(capGwei, s.weight()+s.LeavingGwei+p.then.filledGwei[s.Index])
+	t := &Target{Stake: s, PlannedGwei: p.now.held(s), isUnseen: p.now.StandingAtFork(s.Evidence) == survey.Unseen}
+	if s.Status.Active() && s.checkNotWorn() == nil {
+		t.roomGwei = p.then.roomUnder(s, uint64(p.CapEther)*deposit.GweiPerEther+slackGwei/2)
 	}
 	has, wanted := p.now.registered[s.Index], p.then.registered[s.Index]
 	if s.XMSS == nil || has == nil || has.Key != wanted.Key || has.VRFRoot != wanted.VRFRoot || has.CapEther != wanted.CapEther {
@@ -235,7 +258,8 @@ func (p *planning) newTarget(s *Stake) *Target {
 func (p *planning) keep(stakes []*Stake) (targets []*Target, free []*Stake) {
 	byIndex := map[duty.ValidatorIndex]*Target{}
 	for _, s := range stakes {
-		if (s.XMSS != nil || s.XMSSBegun) && !p.now.StandingAtFork(s.Evidence).IsBarred() || s.awaitsAtFork && p.canBeTarget(s) {
+		isKeyed := (s.XMSS != nil || s.XMSSBegun) && s.checkIsOurs() == nil
+		if isKeyed && !p.now.StandingAtFork(s.Evidence).IsBarred() || p.isHeir[s.Index] && p.canBeTarget(s) {
 			byIndex[s.Index] = p.newTarget(s)
 			targets = append(targets, byIndex[s.Index])
 		}
@@ -244,8 +268,8 @@ func (p *planning) keep(stakes []*Stake) (targets []*Target, free []*Stake) {
 		if byIndex[s.Index] != nil {
 			continue
 		}
-		if fate := p.then.fate(s); fate == Consolidated || fate == Inactive && byIndex[p.then.registered[s.Index].Target] != nil {
-			byIndex[p.then.registered[s.Index].Target].add(s)
+		if fate := p.then.fate(s); (fate == Consolidated || fate == Inactive) && byIndex[p.then.registered[s.Index].Target] != nil {
+			p.add(byIndex[p.then.registered[s.Index].Target], s)
 		} else {
 			free = append(free, s)
 		}
@@ -258,7 +282,7 @@ func (p *planning) keep(stakes []*Stake) (targets []*Target, free []*Stake) {
 func (p *planning) favourites(stakes []*Stake) (chosen []*Stake) {
 	var gwei uint64
 	for _, s := range stakes {
-		gwei += s.weight()
+		gwei += p.now.weight(s)
 	}
 	able := slices.DeleteFunc(slices.Clone(stakes), func(s *Stake) bool { return !p.canBeTarget(s) })
 	if whole := slices.DeleteFunc(slices.Clone(able), (*Stake).isStuck); len(whole) > 0 {
@@ -289,7 +313,7 @@ func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request,
 	if err := c.checkOpen(timing); err != nil {
 		return nil, err
 	}
-	now := c.upgrade(p.CapEther)
+	now := c.play(p.CapEther)
 	var sources []Request
 	for _, t := range p.Targets {
 		staysWrong := timing.FirstOnly && now.registered[t.Index] != nil && slices.Contains(t.Unwritten, t.Stake)
@@ -298,7 +322,7 @@ func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request,
 				continue
 			}
 			if s != t.Stake {
-				sources = append(sources, s.request(request.ConsolidateAtIzar(s.Name, t.Name), "consolidate into validator %d at Izar", t.Index))
+				sources = append(sources, s.joinAtIzar(t.Stake))
 				continue
 			}
 			r := *t.XMSS
@@ -307,7 +331,8 @@ func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request,
 			if err != nil {
 				return nil, fmt.Errorf("%v: %w", s, err)
 			}
-			all = append(all, s.request(call, "register its leanXMSS key, with a cap of %d ETH", p.CapEther))
+			transfer := s.transfer(Registration, s, uint64(p.CapEther)*deposit.GweiPerEther)
+			all = append(all, s.request(transfer, call, "register its leanXMSS key, with a cap of %d ETH", p.CapEther))
 		}
 	}
 	return append(all, sources...), nil

@@ -40,12 +40,9 @@ func (c *Chain) ReadQueue(ctx context.Context, node *execution.Client) error {
 	if c.Epoch >= c.Izar {
 		return nil
 	}
-	head, err := node.Head(ctx)
+	head, err := c.recentHead(ctx, node)
 	if err != nil {
 		return err
-	}
-	if age := time.Since(c.blockClock.Moment(head.Time)); age > max(2*c.epochLength(), time.Minute) {
-		return fmt.Errorf("the head of execution node %s is %v old: it may be syncing or stuck, so name another", node.Name(), age.Round(time.Second))
 	}
 	if isDeployed, err := node.HasCode(ctx, request.Registrations); err != nil || !isDeployed {
 		c.Contract = Undeployed
@@ -71,6 +68,29 @@ func (c *Chain) ReadQueue(ctx context.Context, node *execution.Client) error {
 		return err
 	}
 	return nil
+}
+
+func (c *Chain) recentHead(ctx context.Context, node *execution.Client) (execution.Block, error) {
+	head, err := node.Head(ctx)
+	if age := time.Since(c.blockClock.Moment(head.Time)); err == nil && age > max(2*c.epochLength(), time.Minute) {
+		err = fmt.Errorf("the head of execution node %s is %v old: it may be syncing or stuck, so name another", node.Name(), age.Round(time.Second))
+	}
+	return head, err
+}
+
+// firstRecent returns the first of some nodes that is at the present.
+func (c *Chain) firstRecent(ctx context.Context, nodes []*execution.Client) (*execution.Client, error) {
+	const grace, patience = time.Second, 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	i, err := fanout.First(ctx, len(nodes), grace, func(ctx context.Context, i int) error {
+		_, err := c.recentHead(ctx, nodes[i])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return nodes[i], nil
 }
 
 // scanQueue returns the requests of some senders, among so many at the front of the queue. The whole network's requests may

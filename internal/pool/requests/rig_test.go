@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/eth/izar"
@@ -43,7 +44,9 @@ func must[T any](v T, err error) T {
 type rig struct {
 	*testing.T
 	validators []Validator
+	isOutside  map[int]bool // those of the validators that the pool does not run
 	outside    []input.Listed
+	files      Files
 	lab        *chain.Client
 	node       *beacon.Client
 	ledger     *ledger.Ledger
@@ -57,6 +60,10 @@ func onChain(t *testing.T, validators int, events string, script func(*rig)) {
 }
 
 func onChainWithHeze(t *testing.T, hezeEpoch, validators int, events string, script func(*rig)) {
+	onChainWith(t, chain.Delays{}, hezeEpoch, validators, events, script)
+}
+
+func onChainWith(t *testing.T, delays chain.Delays, hezeEpoch, validators int, events string, script func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		plan := must(must(scenario.Parse(fmt.Appendf(nil, "{validators: %d, operators: 8, committee_sizes: {4: 1}, slots: 80, "+
 			"slots_per_epoch: 4, gloas_epoch: 0, heze_epoch: %d, izar_epoch: %d, events: [%s]}", validators, hezeEpoch, izarEpoch, events))).Plan())
@@ -67,13 +74,13 @@ func onChainWithHeze(t *testing.T, hezeEpoch, validators int, events string, scr
 		public := must(dealer.Deal(order, rand.Reader)).Cluster
 		const address = "10.0.0.1:5052"
 		host := new(memnet.Network).Host(netip.MustParseAddrPort(address).Addr())
-		r := &rig{T: t, host: host, lab: chain.NewClient(address).Over(host), ledger: ledger.New(ledger.Config{})}
+		r := &rig{T: t, host: host, lab: chain.NewClient(address).Over(host), ledger: ledger.New(ledger.Config{}), isOutside: map[int]bool{}}
 		for _, v := range public.Validators() {
 			r.validators = append(r.validators, Validator{Key: v.PublicKey, Members: v.Operators})
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		listener, served := must(host.Listen(address)), make(chan error)
-		config := chain.Config{Plan: plan, Cluster: public, Dir: t.TempDir(), Ledger: r.ledger, Withdrawal: owner, WithdrawalEpochs: 2}
+		config := chain.Config{Plan: plan, Cluster: public, Dir: t.TempDir(), Ledger: r.ledger, Withdrawal: owner, WithdrawalEpochs: 2, Delays: delays}
 		go func() { served <- chain.Serve(ctx, listener, config) }()
 		defer func() {
 			cancel()
@@ -100,12 +107,46 @@ func (r *rig) runTo(epoch float64) {
 }
 
 func (r *rig) read() *Chain {
-	// A pool names a stopped validator only if it has a leanXMSS key.
-	named := slices.DeleteFunc(slices.Clone(r.validators), func(v Validator) bool { return v.Stopped && v.XMSS == nil })
-	c := must(Read(r.Context(), r.node, named, r.outside...))
-	must(0, c.ReadQueue(r.Context(), r.execution))
-	must(0, c.ReadRegistrations(r.Context(), r.node))
-	return c
+	var named []Validator
+	for i, v := range r.validators {
+		if !r.isOutside[i] && (!v.Stopped || v.XMSS != nil) { // a pool names a stopped validator only if it has a leanXMSS key
+			named = append(named, v)
+		}
+	}
+	return must(r.reader().Read(r.Context(), named, r.outside...))
+}
+
+func (r *rig) reader() Reader {
+	return Reader{Beacon: r.node, Executions: []*execution.Client{r.execution}, Files: r.files}
+}
+
+// consolidateInto is `pool request consolidate`. It returns the requests in the order in which they are sent.
+func (c *Chain) consolidateInto(target *Stake, sources ...*Stake) (all []Request, _ error) {
+	for _, source := range sources {
+		r, err := c.Consolidate(source, target)
+		if err != nil {
+			return nil, err
+		}
+		r.Value = leastFee
+		all = append(all, r)
+	}
+	first, err := c.Settle(all)
+	return append(first, all...), err
+}
+
+// settled fails as a command would that has made one request.
+func (c *Chain) settled(r Request, err error) (Request, error) {
+	if err == nil {
+		_, err = c.Settle([]Request{r})
+	}
+	return r, err
+}
+
+// pendInto gives a made-up chain a stranger's pending consolidation, from the target's own address.
+func (c *Chain) pendInto(target *Stake, gwei uint64) {
+	s := &Stake{ValidatorState: target.ValidatorState, Gwei: gwei, into: &target.Index}
+	s.Index, s.Status, s.Credentials[0] = duty.ValidatorIndex(len(c.all())), exiting, deposit.Compounding
+	c.Others = append(c.Others, s)
 }
 
 func newRegistration(validator tbls.PublicKey) *izar.Registration {

@@ -14,6 +14,8 @@ import (
 
 func TestTheSampleOfWrittenWithdrawalsIsRead(t *testing.T) { samples.CheckFilled(t, sharedFormat) }
 
+func TestTheSampleOfUnsentTransfersIsRead(t *testing.T) { samples.CheckFilled(t, unsentFormat) }
+
 func TestFoldersThatShareAStoreKnowEachOthersWithdrawals(t *testing.T) {
 	first, second := t.TempDir(), t.TempDir()
 	shared := must(store.Open(t.Context(), filepath.Join(t.TempDir(), "pool.db"), manifest.Digest{1}, nil))

@@ -98,7 +98,7 @@ type pace struct {
 	mostKeys int
 }
 
-func (s Speeds) pace(byHolder map[holder][]*Stake, capEther uint16) (p pace) {
+func (s Speeds) pace(byHolder map[holder][]*Stake, capEther uint16, weight func(*Stake) uint64) (p pace) {
 	if len(s) == 0 {
 		return p
 	}
@@ -107,7 +107,7 @@ func (s Speeds) pace(byHolder map[holder][]*Stake, capEther uint16) (p pace) {
 	for _, stakes := range byHolder {
 		var gwei uint64
 		for _, stake := range stakes {
-			gwei += stake.weight()
+			gwei += weight(stake)
 			for _, id := range stake.Members {
 				p.leafTimes[id] = leafTime(speedOf(id))
 				quickest = min(quickest, p.leafTimes[id])

@@ -89,7 +89,7 @@ func TestATopUpThatCrowdsASourceOutShowsAndRewardsDoNot(t *testing.T) {
 		}
 	}
 	c := compounding(2047, 32)
-	if _, err := c.Consolidate(c.Stakes[1], c.Stakes[0]); err == nil {
+	if _, err := c.consolidateInto(c.Stakes[0], c.Stakes[1]); err == nil {
 		t.Error("a consolidation would pay out 31 of 32 ETH")
 	}
 }
@@ -118,11 +118,10 @@ func TestARenewedTargetPassesItsSourcesOn(t *testing.T) {
 		r.giveKeys(0, 2)
 		r.register(MostCap)
 		r.send(request.Consolidate(r.name(2), r.name(2), leastFee))
-		renew := func(isPublic bool) (Request, error) {
+		renew := func(isPublic bool) ([]Request, error) {
 			c := r.read()
 			c.Public = isPublic
-			c.Forget(c.Stakes[:1])
-			return c.Consolidate(c.Stakes[0], c.Stakes[2])
+			return c.consolidateInto(c.Stakes[2], c.Stakes[0])
 		}
 		r.runTo(1)
 		if _, err := renew(false); !strings.Contains(fmt.Sprint(err), "registered and final") {
@@ -132,9 +131,7 @@ func TestARenewedTargetPassesItsSourcesOn(t *testing.T) {
 		if _, err := renew(true); !errors.Is(err, ErrClosing) {
 			r.Errorf("near the fork of a public network: %v", err)
 		}
-		renewal := must(renew(false))
-		renewal.Value = leastFee
-		r.sendAll(append(renewal.First, renewal)...)
+		r.sendAll(must(renew(false))...)
 		if ether := r.cross(); !slices.Equal(ether, []int{0, 0, 96}) {
 			r.Errorf("after the fork: %v", ether)
 		}

@@ -5,12 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
-	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
-	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/execution"
@@ -19,7 +18,7 @@ import (
 )
 
 // This file has the requests of EIP-7002 and EIP-7251. Each returns an error where the chain would ignore the request.
-// Their fee is still zero: see Price.
+// Settle then holds them all against the forecast. Their fee is still zero: see Price.
 
 // Request is one call that a withdrawal address must make.
 type Request struct {
@@ -28,12 +27,11 @@ type Request struct {
 	What string
 	// ByContract says that From is a contract, whose owner needs the plain calls.
 	ByContract bool
-	// First are the registrations for Izar that must come before it. They pay no fee.
-	First []Request
+	Transfer   Transfer
 }
 
-func (s *Stake) request(call anchor.Call, format string, args ...any) Request {
-	return Request{Call: call, From: s.Credentials.Address(), What: fmt.Sprintf("validator %d: ", s.Index) + fmt.Sprintf(format, args...)}
+func (s *Stake) request(t Transfer, call anchor.Call, format string, args ...any) Request {
+	return Request{Transfer: t, Call: call, From: s.Credentials.Address(), What: fmt.Sprintf("validator %d: ", s.Index) + fmt.Sprintf(format, args...)}
 }
 
 // ErrNeedless says that the chain already has what a request would bring about.
@@ -70,13 +68,12 @@ func (c *Chain) Compound(s *Stake) (Request, error) {
 	if s.Credentials[0] == deposit.Compounding {
 		return Request{}, fmt.Errorf("%w, since it compounds already", ErrNeedless)
 	}
-	return s.request(request.Consolidate(s.Name, s.Name, 0), "change to credentials of type 0x02"), s.checkOngoing()
+	return s.request(s.transfer(Compounding, s, 0), request.Consolidate(s.Name, s.Name, 0), "change to credentials of type 0x02"), s.checkOngoing()
 }
 
-// Consolidate has a source exit, and its stake go to a target. It adds that to the target's arriving stake, so that the
-// next source is held to the room that is left.
+// Consolidate has a source exit, and its stake go to a target.
 func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
-	if source.into == target {
+	if source.goesInto(target) {
 		return Request{}, fmt.Errorf("%w, since the chain has that consolidation already", ErrNeedless)
 	}
 	if err := cmp.Or(source.checkOngoing(), c.checkServed(source), source.checkNoWithdrawal(), c.CheckCustomers()); err != nil {
@@ -99,43 +96,81 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 			"if that is meant, give both one customer with `splitkey pool settings apply`", source.Customer, target.Customer)
 	case max(source.CustomerFrom, target.CustomerFrom) > c.Epoch+1:
 		return Request{}, fmt.Errorf("it or the target is another customer's until epoch %d: wait until then", max(source.CustomerFrom, target.CustomerFrom))
-	case target.Credentials[0] != deposit.Compounding:
+	case !c.compounds(target):
 		return Request{}, fmt.Errorf("the target: %w", errNotCompounding)
-	case source.ArrivingGwei > 0:
-		return Request{}, errors.New("a consolidation into it is pending, whose stake would be paid out")
-	case !target.holds(source):
-		return Request{}, fmt.Errorf("the target stakes %s ETH at most, and the chain would pay the rest out", Ether(target.mostGwei()))
 	case source.Renewal != nil && target.Renewal != nil && c.Epoch >= target.Renewal.From && source.Standing(target.XMSSEnd, true) == survey.Signs:
 		return Request{}, fmt.Errorf("the target's leanXMSS key runs out in epoch %d, before its own: consolidate the other way", target.XMSSEnd)
 	}
-	target.ArrivingGwei += source.weight()
-	r := source.request(request.Consolidate(source.Name, target.Name, 0), "consolidate into validator %d", target.Index)
-	var err error
-	r.First, err = c.passSourcesOn(source, target)
-	return r, err
+	call := request.Consolidate(source.Name, target.Name, 0)
+	return source.request(source.transfer(Consolidation, target, 0), call, "consolidate into validator %d", target.Index), nil
 }
 
-func (s *Stake) mostGwei() uint64 { return cmp.Or(s.CapGwei, mostCompoundedEther*deposit.GweiPerEther) }
+func (s *Stake) goesInto(target *Stake) bool { return s.into != nil && *s.into == target.Index }
 
-func (s *Stake) holds(source *Stake) bool { return s.weight()+source.weight() < s.mostGwei()+slackGwei }
-
-// ChooseTarget returns the first of some targets that has a source's address and customer, and room for it. If there is
-// none, it returns the nearest, so that Consolidate says what is amiss.
-func ChooseTarget(source *Stake, targets []*Stake) *Stake {
-	misfit := func(t *Stake) int {
-		return slices.Index([]bool{
-			t == source || t == source.into,
-			t.Credentials.Address() == source.Credentials.Address() && t.Customer == source.Customer && t.holds(source),
-			t.Credentials.Address() == source.Credentials.Address() && t.Customer == source.Customer,
-			t.Credentials.Address() == source.Credentials.Address(),
-			true,
-		}, true)
+// Chooser returns a function that gives each source the first of some targets with its address and customer, and room
+// for it. If there is none, it gives the nearest, so that Consolidate or Settle says what is amiss.
+func (c *Chain) Chooser(targets []*Stake) func(source *Stake) *Stake {
+	type candidate struct {
+		*Stake
+		today, atFork int64 // its room
+		isFit         bool
 	}
-	return slices.MinFunc(targets, func(a, b *Stake) int { return misfit(a) - misfit(b) })
+	o, all := c.withWritten().play(0), make([]candidate, len(targets))
+	for i, t := range targets {
+		then := o.stake(t.Index)
+		all[i] = candidate{t, int64(o.mostGwei(t)) - int64(o.held(then)), math.MaxInt64, !then.Status.Leaving() && c.checkKeepsSigning(t) == nil}
+		if o.isTarget(then) {
+			all[i].atFork = int64(o.room(then))
+		}
+	}
+	return func(source *Stake) *Stake {
+		then, gwei := o.stake(source.Index), int64(c.brings(source))
+		if at := slices.IndexFunc(all, func(t candidate) bool { return t.Stake == source || then.goesInto(t.Stake) }); at >= 0 {
+			return all[at].Stake
+		}
+		heir, address := o.heir(then), source.Credentials.Address()
+		needsAtFork := func(t *candidate) int64 {
+			if heir != nil && heir.Index == t.Index {
+				return 0
+			}
+			return gwei
+		}
+		for i := range all {
+			t := &all[i]
+			if gwei-slackGwei < t.today && needsAtFork(t)-slackGwei < t.atFork && t.isFit && t.Credentials.Address() == address && t.Customer == source.Customer {
+				t.today, t.atFork = t.today-gwei, t.atFork-needsAtFork(t)
+				return t.Stake
+			}
+		}
+		misfit := func(t *Stake) int {
+			return slices.Index([]bool{t.Credentials.Address() == address && t.Customer == source.Customer, t.Credentials.Address() == address, true}, true)
+		}
+		return slices.MinFunc(targets, func(a, b *Stake) int { return misfit(a) - misfit(b) })
+	}
+}
+
+// checkIsOurs fails for a validator whose members a thief may have chosen, unless the guardian has had them make its key.
+func (s *Stake) checkIsOurs() error {
+	if !s.MayBeAThiefs || s.XMSS != nil {
+		return nil
+	}
+	return errors.New("a delegated key has ordered it, and this folder has not written its first deposit, so it may be a thief's: " +
+		"use the folder that has, or copy that one's deposits/ here")
 }
 
 // checkKeepsSigning fails unless a validator can sign now, and its registration leads to a key that can sign under Izar.
+// It keeps its answer, since one target may have thousands of sources.
 func (c *Chain) checkKeepsSigning(s *Stake) error {
+	if _, isKnown := c.refusals[s]; !isKnown {
+		if c.refusals == nil {
+			c.refusals = map[*Stake]error{}
+		}
+		c.refusals[s] = cmp.Or(c.checkKey(s), s.checkNotWorn(), s.checkIsOurs())
+	}
+	return c.refusals[s]
+}
+
+func (c *Chain) checkKey(s *Stake) error {
 	if err := s.Standing(c.Epoch, c.Epoch >= c.Izar).Err(); err != nil {
 		return err
 	}
@@ -145,7 +180,7 @@ func (c *Chain) checkKeepsSigning(s *Stake) error {
 		}
 		return nil
 	}
-	switch fate := c.upgrade(0).fate(s); {
+	switch fate := c.play(0).fate(s); {
 	case slices.Contains([]Fate{KeyLost, KeySpent, KeyUnseen, WrongKey, UnknownKey, TargetUnsigned, GivenAway}, fate):
 		return fmt.Errorf("at Izar it would be %s; see `splitkey pool izar check`", fate.words())
 	case c.Public && c.Izar-c.Epoch <= ClosingEpochs && fate != Crosses:
@@ -154,71 +189,47 @@ func (c *Chain) checkKeepsSigning(s *Stake) error {
 	return nil
 }
 
-// passSourcesOn registers the sources that a target has for Izar with its heir. It notes that in the chain's
-// registrations, so that the next target's sources are held to the room that is left.
-func (c *Chain) passSourcesOn(old, heir *Stake) (all []Request, _ error) {
-	sources, refusal := c.sourcesOf(old), c.checkNoSources(old)
-	if refusal == nil {
-		return nil, nil
-	}
-	if err := c.checkOpen(Timing{Public: c.Public}); err != nil {
-		return nil, fmt.Errorf("%w, and %w", refusal, err)
-	}
-	for _, r := range sources {
-		r.Target = heir.Index
-	}
-	then := c.upgrade(0)
-	if then.fate(heir) != Crosses {
-		return nil, fmt.Errorf("%w: the target can take that over once its own leanXMSS key is registered and final", refusal)
-	}
-	if slices.ContainsFunc(c.sourcesOf(heir), func(r *beacon.PQRegistration) bool { return then.leftOver[r.Validator] }) {
-		return nil, fmt.Errorf("%w: the target's cap leaves no room to take that over", refusal)
-	}
-	for _, r := range sources {
-		source := c.stake(r.Validator)
-		if fate := then.fate(source); fate == GivenAway || fate == OtherCustomer {
-			return nil, fmt.Errorf("%w: that has another withdrawal address or customer, so run `splitkey pool izar register` first", refusal)
+// Settle fails if some requests would together harm stake. Otherwise it returns the registrations that must come before
+// them, and pay no fee: a target for Izar that is consolidated passes its sources on to its heir.
+func (c *Chain) Settle(all []Request) (first []Request, _ error) {
+	o := c.with(TransfersIn(all)...).play(0)
+	for _, s := range o.counted() {
+		old := o.heir(s)
+		if s.into != nil || old == nil || old.into == nil || c.stake(old.Index).into != nil {
+			continue
 		}
-		all = append(all, source.joinAtIzar(heir))
+		heir := o.stake(*old.into)
+		refusal := errors.New(o.describe(Exited, s, 0))
+		if err := c.checkOpen(Timing{Public: c.Public}); err != nil {
+			return nil, fmt.Errorf("%w, and %w", refusal, err)
+		}
+		if o.fate(heir) != Crosses {
+			return nil, fmt.Errorf("%w: the target can take that over once its own leanXMSS key is registered and final", refusal)
+		}
+		first = append(first, s.joinAtIzar(heir))
 	}
-	return all, nil
+	o = o.with(TransfersIn(first)...).play(0)
+	for _, r := range first {
+		if fate := o.fate(o.stake(r.Transfer.Validator)); fate == GivenAway || fate == OtherCustomer {
+			return nil, fmt.Errorf("validator %d counts on one of these at Izar, and has another withdrawal address or customer "+
+				"than the target: run `splitkey pool izar register` first", r.Transfer.Validator)
+		}
+	}
+	return first, c.Judge(TransfersIn(slices.Concat(first, all))...).Err()
+}
+
+// TransfersIn returns what some requests ask for.
+func TransfersIn(all []Request) []Transfer {
+	transfers := make([]Transfer, len(all))
+	for i, r := range all {
+		transfers[i] = r.Transfer
+	}
+	return transfers
 }
 
 func (s *Stake) joinAtIzar(target *Stake) Request {
-	return s.request(request.ConsolidateAtIzar(s.Name, target.Name), "consolidate into validator %d at Izar", target.Index)
-}
-
-// sourcesOf returns the registrations that count on a target for Izar: the pool's, and those of its address, such as
-// stopped validators.
-func (c *Chain) sourcesOf(target *Stake) (sources []*beacon.PQRegistration) {
-	for i, r := range c.Registrations {
-		if r.Target == target.Index && c.countsOnTarget(&r) {
-			sources = append(sources, &c.Registrations[i])
-		}
-	}
-	return sources
-}
-
-func (c *Chain) countsOnTarget(r *beacon.PQRegistration) bool {
-	s, target := c.stake(r.Validator), c.stake(r.Target)
-	return s != target && !s.Status.Leaving() && (find(c.Stakes, s.Index) != nil || s.Credentials.Address() == target.Credentials.Address())
-}
-
-// checkNoSources keeps a target for Izar from leaving while other validators count on it.
-func (c *Chain) checkNoSources(s *Stake) error {
-	if sources := c.sourcesOf(s); len(sources) > 0 {
-		return fmt.Errorf("validator %d is to be consolidated into it at Izar, and would be exited instead", sources[0].Validator)
-	}
-	return nil
-}
-
-// Forget drops the registrations of validators that are about to leave, so that none of them holds its target back.
-// A target's own registration stays, and so do those of the validators that take the others' stake.
-func (c *Chain) Forget(leaving []*Stake, heirs ...tbls.PublicKey) {
-	c.Registrations = slices.DeleteFunc(c.Registrations, func(r beacon.PQRegistration) bool {
-		s := find(leaving, r.Validator)
-		return r.Validator != r.Target && s != nil && !slices.Contains(heirs, s.Key)
-	})
+	call := request.ConsolidateAtIzar(s.Name, target.Name)
+	return s.request(s.transfer(Registration, target, 0), call, "consolidate into validator %d at Izar", target.Index)
 }
 
 // Withdraw has a part of a validator's balance paid to its withdrawal address.
@@ -229,12 +240,12 @@ func (c *Chain) Withdraw(s *Stake, gwei uint64) (Request, error) {
 	switch spare := s.Gwei - min(s.Gwei, leastStakeGwei+s.LeavingGwei); {
 	case gwei == 0:
 		return Request{}, errors.New("the chain would take an amount of zero for an exit")
-	case s.Credentials[0] != deposit.Compounding:
+	case !c.compounds(s):
 		return Request{}, errNotCompounding
 	case gwei > spare:
 		return Request{}, fmt.Errorf("it has only %s ETH above the %d that must stay", Ether(spare), LeastCap)
 	}
-	return s.request(request.Withdraw(s.Name, gwei, 0), "withdraw %s ETH", Ether(gwei)), nil
+	return s.request(s.transfer(Withdrawal, s, gwei), request.Withdraw(s.Name, gwei, 0), "withdraw %s ETH", Ether(gwei)), nil
 }
 
 // Exit ends a validator. Under Izar nothing else can.
@@ -242,7 +253,7 @@ func (c *Chain) Exit(s *Stake) (Request, error) {
 	if s.Status.Leaving() {
 		return Request{}, fmt.Errorf("%w, since it is leaving already", ErrNeedless)
 	}
-	return s.request(request.Withdraw(s.Name, 0, 0), "exit"), cmp.Or(s.checkOngoing(), c.checkServed(s), s.checkNoWithdrawal(), c.checkNoSources(s))
+	return s.request(s.transfer(Exit, s, 0), request.Withdraw(s.Name, 0, 0), "exit"), cmp.Or(s.checkOngoing(), c.checkServed(s), s.checkNoWithdrawal())
 }
 
 // Ether writes an amount of Gwei in ether, with all of its digits.

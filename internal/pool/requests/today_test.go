@@ -33,8 +33,8 @@ func TestAValidatorCompoundsTakesTwoOthersAndPaysAPartOut(t *testing.T) {
 		send(must(c.Consolidate(c.Stakes[1], c.Stakes[0])), must(c.Consolidate(c.Stakes[2], c.Stakes[0])))
 		send(must(c.Exit(c.Stakes[3])))
 		r.runTo(2)
-		if c = r.read(); c.Stakes[0].ArrivingGwei != 64e9 || !c.Stakes[3].Status.Leaving() {
-			r.Errorf("%d Gwei are to arrive, and the last is %s", c.Stakes[0].ArrivingGwei, c.Stakes[3].Status)
+		if c = r.read(); c.play(0).held(c.Stakes[0]) != 96e9 || !c.Stakes[3].Status.Leaving() {
+			r.Errorf("it is to have %d Gwei, and the last is %s", c.play(0).held(c.Stakes[0]), c.Stakes[3].Status)
 		}
 		if _, err := c.Consolidate(c.Stakes[1], c.Stakes[0]); !errors.Is(err, ErrNeedless) {
 			r.Errorf("a repeat gives %v", err)
@@ -54,11 +54,11 @@ func TestAValidatorCompoundsTakesTwoOthersAndPaysAPartOut(t *testing.T) {
 }
 
 func TestARequestThatTheChainWouldIgnoreOrThatLosesStakeIsRefused(t *testing.T) {
-	consolidate := func(c *Chain) (Request, error) { return c.Consolidate(c.Stakes[1], c.Stakes[0]) }
+	consolidate := func(c *Chain) (Request, error) { return c.settled(c.Consolidate(c.Stakes[1], c.Stakes[0])) }
 	withdraw := func(gwei uint64) func(*Chain) (Request, error) {
 		return func(c *Chain) (Request, error) { return c.Withdraw(c.Stakes[0], gwei) }
 	}
-	exit := func(c *Chain) (Request, error) { return c.Exit(c.Stakes[0]) }
+	exit := func(c *Chain) (Request, error) { return c.settled(c.Exit(c.Stakes[0])) }
 	for _, test := range []struct {
 		change func(c *Chain, target, source *Stake)
 		ask    func(*Chain) (Request, error)
@@ -70,13 +70,13 @@ func TestARequestThatTheChainWouldIgnoreOrThatLosesStakeIsRefused(t *testing.T) 
 		{func(_ *Chain, t, _ *Stake) { t.Status = "active_exiting" }, consolidate, "the target: its status"},
 		{func(_ *Chain, _, s *Stake) { s.Status = "pending_queued" }, consolidate, "its status"},
 		{func(_ *Chain, _, s *Stake) { s.LeavingGwei = 1 }, consolidate, "0.000000001 ETH from it is pending"},
-		{func(_ *Chain, _, s *Stake) { s.ArrivingGwei = 1 }, consolidate, "into it is pending"},
-		{func(_ *Chain, t, _ *Stake) { t.ArrivingGwei = 2008e9 }, consolidate, "2048 ETH at most"},
+		{func(c *Chain, _, s *Stake) { c.pendInto(s, 1e9) }, consolidate, "into it is pending"},
+		{func(c *Chain, t, _ *Stake) { c.pendInto(t, 2008e9) }, consolidate, "2048 ETH at most"},
 		{func(c *Chain, _, _ *Stake) { c.ServiceEpochs = 256 }, consolidate, "from epoch 256 on"},
 		{func(_ *Chain, t, _ *Stake) { t.Credentials[0] = 1 }, withdraw(1), "not of type 0x02"},
 		{func(_ *Chain, t, _ *Stake) { t.LeavingGwei = 1e9 }, withdraw(8e9), "only 7 ETH"},
 		{func(_ *Chain, t, _ *Stake) { t.LeavingGwei = 1e9 }, exit, "is pending"},
-		{func(c *Chain, _, _ *Stake) { c.Registrations = []beacon.PQRegistration{{Validator: 1}} }, exit, "would be exited instead"},
+		{func(c *Chain, _, _ *Stake) { c.Registrations = []beacon.PQRegistration{{}, {Validator: 1}} }, exit, "would be exited instead"},
 	} {
 		fresh := func() *Chain {
 			c := madeUp(2)

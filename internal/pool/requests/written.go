@@ -1,0 +1,209 @@
+package requests
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/splitkey/splitkey/internal/base/codec"
+	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/typed"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/eth/request"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/store"
+)
+
+// This file has the transfers that lie in files. A multisig may take days to send one, or never do so.
+
+// Files is where a pool has written transfers.
+type Files struct {
+	Dir   string       // the pool's folder; empty for none
+	Store *store.Store // tells of the other folders' files; nil for none
+	// Tidies lets a reading tell the store of the files that were moved away.
+	Tidies bool
+}
+
+var unsentFormat = codec.Define[unsentFiles]("unsent transfers", 1) // in `pool.db`
+
+// unsentFiles tells the folders that share a store of each other's files. It needs no signature, since a request must
+// also be harmless without them: a false entry can only hold one back.
+type unsentFiles struct {
+	Files   []unsentFile `codec:"1,files"` // the oldest first
+	Unknown codec.Unknown
+}
+
+// unsentFile has the transfers of one file that the chain does not show yet.
+type unsentFile struct {
+	Path      string          `codec:"1,path"`      // within the folder that has written it
+	ID        manifest.Digest `codec:"2,id"`        // random, since the owner may ask for the same file once more
+	Transfers []Transfer      `codec:"3,transfers"` // in the order of the file
+	Unknown   codec.Unknown
+}
+
+func (f Files) markOf(file unsentFile) string {
+	return filepath.Join(f.Dir, marksDir, filepath.Base(filepath.Dir(file.Path))+".unsent")
+}
+
+// noted returns the store's files, but for those that this folder has written and no longer has.
+func (f Files) noted() ([]unsentFile, error) {
+	if f.Store == nil {
+		return nil, nil
+	}
+	noted, err := store.Document(f.Store, unsentFormat)
+	if noted == nil {
+		return nil, err
+	}
+	before := len(noted.Files)
+	noted.Files = slices.DeleteFunc(noted.Files, func(file unsentFile) bool {
+		mark, _ := os.ReadFile(f.markOf(file)) // with no mark, the file goes on counting
+		_, err := os.Stat(filepath.Join(f.Dir, file.Path))
+		return os.IsNotExist(err) && bytes.Equal(mark, file.ID[:])
+	})
+	if f.Tidies && len(noted.Files) < before {
+		err = store.SaveDocument(f.Store, unsentFormat, noted)
+	}
+	return noted.Files, err
+}
+
+// Note tells the store of a file's transfers, and has it forget those that the chain shows.
+func (f Files) Note(c *Chain, path string, transfers []Transfer) error {
+	files, err := f.noted()
+	if err != nil {
+		return err
+	}
+	file := unsentFile{Transfers: slices.DeleteFunc(transfers, func(t Transfer) bool { return t.Kind == Withdrawal })}
+	if file.Path, err = filepath.Rel(f.Dir, path); err != nil {
+		return err
+	}
+	_, _ = rand.Read(file.ID[:]) // never fails
+	for i := range files {
+		files[i].Transfers = slices.DeleteFunc(files[i].Transfers, func(t Transfer) bool { return c.stake(t.Validator) != nil && c.isDone(t) })
+		if files[i].Path == file.Path {
+			file.ID, files[i].Transfers = files[i].ID, nil
+		}
+	}
+	files = slices.DeleteFunc(append(files, file), func(other unsentFile) bool { return len(other.Transfers) == 0 })
+	if err := disk.Save(f.markOf(file), file.ID[:]); err != nil {
+		return err
+	}
+	return store.SaveDocument(f.Store, unsentFormat, &unsentFiles{Files: files})
+}
+
+// isDone reports whether a known validator's transfer has no more to do. A target may be unknown, and still take it.
+func (c *Chain) isDone(t Transfer) bool { return c.stake(t.Target) != nil && !c.takes(t) }
+
+// writtenSet is one folder under requests/.
+type writtenSet struct {
+	path         string // within the pool's folder
+	written      time.Time
+	transactions []Transaction
+}
+
+// readSets returns the sets of some kinds, the oldest first.
+func readSets(poolDir string, isWanted func(name string) bool) (all []writtenSet, _ error) {
+	sets, err := os.ReadDir(filepath.Join(poolDir, Dir))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for _, set := range sets {
+		within := filepath.Join(Dir, set.Name(), TransactionsFile)
+		path := filepath.Join(poolDir, within)
+		info, missing := os.Stat(path)
+		if missing != nil || !isWanted(set.Name()) || filepath.Ext(set.Name()) == draftSuffix {
+			continue
+		}
+		text, err := typed.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		transactions, err := typed.JSONList[Transaction](text)
+		if err != nil {
+			return nil, fmt.Errorf("%s is damaged; move its folder away if you will not send it: %w", path, err)
+		}
+		all = append(all, writtenSet{within, info.ModTime(), transactions})
+	}
+	slices.SortStableFunc(all, func(a, b writtenSet) int { return a.written.Compare(b.written) })
+	return all, nil
+}
+
+func isOfWithdrawals(name string) bool { return strings.HasPrefix(name, Withdrawals+"-") }
+
+// readWritten returns the files that the store has noted, after those of this folder that it has not.
+// Withdrawals only make room, so none counts before it is sent.
+func (c *Chain) readWritten(ctx context.Context, node Registry, f Files) (all []unsentFile, _ error) {
+	if f.Dir == "" {
+		return nil, nil
+	}
+	noted, err := f.noted()
+	if err != nil {
+		return nil, err
+	}
+	sets, err := readSets(f.Dir, func(name string) bool {
+		return !isOfWithdrawals(name) && !slices.ContainsFunc(noted, func(file unsentFile) bool { return filepath.Dir(file.Path) == filepath.Join(Dir, name) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, set := range sets {
+		calls := make([]request.Sent, len(set.transactions))
+		for i, t := range set.transactions {
+			calls[i] = request.Sent{Call: t.Call(), From: t.From}
+		}
+		file := unsentFile{Path: set.path}
+		if file.Transfers, err = c.transfersOf(ctx, node, calls); err != nil {
+			return nil, err
+		}
+		all = append(all, file)
+	}
+	var indices []duty.ValidatorIndex
+	for _, file := range noted {
+		for _, t := range file.Transfers {
+			if c.stake(t.Validator) != nil || c.stake(t.Target) != nil {
+				indices = append(indices, t.Validator, t.Target)
+			}
+		}
+	}
+	return append(all, noted...), c.addOthers(ctx, node, indices)
+}
+
+// keepUnsent notes those transfers of some files that the chain would still act on.
+func (c *Chain) keepUnsent(files []unsentFile) {
+	for _, file := range files {
+		if file.Transfers = slices.DeleteFunc(file.Transfers, func(t Transfer) bool { return !c.takes(t) }); len(file.Transfers) > 0 {
+			c.written = append(c.written, file)
+		}
+	}
+}
+
+// Without has the chain pass over a file that is about to be written again.
+func (c *Chain) Without(path string) {
+	c.written = slices.DeleteFunc(c.written, func(file unsentFile) bool { return strings.HasSuffix(path, file.Path) })
+}
+
+// withWritten returns the chain as it is once each file is sent.
+func (c *Chain) withWritten() *Chain {
+	var all []Transfer
+	for _, file := range c.written {
+		all = append(all, file.Transfers...)
+	}
+	return c.with(all...)
+}
+
+// blameFiles returns a sentence on the newest file that has a part in a harm.
+func (c *Chain) blameFiles(h Harm) string {
+	for _, file := range slices.Backward(c.written) {
+		if slices.ContainsFunc(file.Transfers, func(t Transfer) bool { return t.Target == h.Stake.Index || h.Heir != nil && t.Target == h.Heir.Index }) {
+			return fmt.Sprintf(". That counts %q, which the chain does not show yet. If nobody will send it, move it away, "+
+				"in the folder that wrote it", file.Path)
+		}
+	}
+	return ". That counts the files under " + Dir + "/ that the chain does not show yet"
+}
