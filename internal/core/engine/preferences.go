@@ -40,6 +40,11 @@ func (p preferenceRules) settle() {
 	}
 }
 
+func (p preferenceRules) Use(signed duty.Signed) {
+	p.slot.roster.notePreferences(signed.Duty)
+	p.plainRules.Use(signed)
+}
+
 // choose returns the preferences to sign, or nil while we listen.
 func (p preferenceRules) choose() duty.Message {
 	if unscheduled, differs := p.unscheduled(); differs {

@@ -22,6 +22,18 @@ type roster struct {
 	listed    map[dutyList]bool          // for State alone
 
 	registering map[duty.Slot]bool // what anyRegisters has found, since the lists or the seats last changed
+
+	preferred map[preferences]duty.Slot // when we first had each one's whole signature
+}
+
+// preferences names those of one proposal. A reorg calls for new ones.
+type preferences struct {
+	turn
+	dependentRoot duty.Root
+}
+
+func preferencesOf(d duty.Duty) preferences {
+	return preferences{turn{d.ProposalSlot, d.Validator}, d.DependentRoot}
 }
 
 func newRoster(cfg *Config) *roster {
@@ -29,6 +41,7 @@ func newRoster(cfg *Config) *roster {
 		cfg: cfg, ownWait: cfg.AttestationWait,
 		attesters: map[duty.Slot]attesters{}, others: map[duty.Slot][]duty.Duty{},
 		inEpoch: map[duty.Epoch][]attesters{}, listed: map[dutyList]bool{}, registering: map[duty.Slot]bool{},
+		preferred: map[preferences]duty.Slot{},
 	}
 }
 
@@ -87,6 +100,7 @@ func (r *roster) forget(present, head duty.Slot) {
 	maps.DeleteFunc(r.others, func(s duty.Slot, _ []duty.Duty) bool { return s < present && s <= head })
 	maps.DeleteFunc(r.attesters, func(s duty.Slot, _ attesters) bool { return s < present && s <= head })
 	maps.DeleteFunc(r.registering, func(s duty.Slot, _ bool) bool { return s != present })
+	maps.DeleteFunc(r.preferred, func(p preferences, _ duty.Slot) bool { return p.slot < present && p.slot <= head })
 	sureEpoch := r.cfg.Chain.EpochOf(min(present, head))
 	maps.DeleteFunc(r.listed, func(l dutyList, _ bool) bool { return l.epoch < sureEpoch })
 	maps.DeleteFunc(r.inEpoch, func(epoch duty.Epoch, _ []attesters) bool { return epoch < sureEpoch })
@@ -137,19 +151,36 @@ func (r *roster) anyRegisters(s duty.Slot) bool {
 
 // preparations returns the duties of a slot that prepare for later proposals.
 func (r *roster) preparations(s duty.Slot) (agenda []duty.Duty) {
-	for _, lead := range r.cfg.Chain.PreparationLeads() {
+	leads := r.cfg.Chain.PreparationLeads()
+	for lead := leads[0]; lead > 0; lead-- {
 		for _, d := range r.others[s+lead] {
 			if d.Kind != duty.KindProposal {
 				continue
 			}
 			// The generation that holds the key now signs, under the policy of the proposal's epoch.
 			signer := duty.Duty{Slot: s, Validator: d.Validator, ProposalSlot: d.Slot}
-			if r.validatorOf(signer) != nil {
+			switch {
+			case r.validatorOf(signer) == nil:
+			case slices.Contains(leads, lead):
 				agenda = append(agenda, r.cfg.Chain.Preparations(d, s, len(r.listedBuilders(signer)))...)
+			case !r.cfg.Chain.RulesAt(d.Slot).HashBased: // there each try takes a leaf, which must be booked ahead
+				agenda = append(agenda, slices.DeleteFunc(r.cfg.Chain.Preparations(d, s, 0), r.hadPreferences)...)
 			}
 		}
 	}
 	return agenda
+}
+
+// hadPreferences reports whether a proposal's preferences were signed before a try's slot. Without them its block may be lost.
+func (r *roster) hadPreferences(try duty.Duty) bool {
+	signedIn, areSigned := r.preferred[preferencesOf(try)]
+	return areSigned && signedIn < try.Slot
+}
+
+func (r *roster) notePreferences(signed duty.Duty) {
+	if !r.hadPreferences(signed) {
+		r.preferred[preferencesOf(signed)] = signed.Slot
+	}
 }
 
 // validatorOf returns the generation of the validator that signs a duty, or nil if the duty is not ours.

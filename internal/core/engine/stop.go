@@ -40,6 +40,9 @@ func (s *slot) knownUnselected(d duty.Duty) bool {
 
 // owedNothing reports whether a duty has come to nothing, for all we know.
 func (s *slot) owedNothing(d duty.Duty) bool {
+	if s.cfg.Chain.IsRetry(d) { // it fails whenever the others have the signature already
+		return true
+	}
 	if t := s.taskOf(d); t != nil {
 		return t.rules.owesNothing()
 	}

@@ -70,6 +70,11 @@ func (c *Chain) PreparationLeads() []Slot {
 	return slices.Compact([]Slot{epoch, max(epoch/4, 1), 1})
 }
 
+// IsRetry reports whether a preparation lies between the PreparationLeads. Only members that lack it try it there.
+func (c *Chain) IsRetry(preparation Duty) bool {
+	return preparation.Kind == KindProposerPreferences && !slices.Contains(c.PreparationLeads(), preparation.ProposalSlot-preparation.Slot)
+}
+
 // Preparations returns what is signed in slot s for a later proposal, whose policy names so many builders.
 func (c *Chain) Preparations(proposal Duty, s Slot, builders int) (agenda []Duty) {
 	rules := c.RulesAt(proposal.Slot)

@@ -14,7 +14,6 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/lab/audit"
-	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/record"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
@@ -361,16 +360,13 @@ func (w slowHeads) Write(event []byte) (int, error) {
 	return w.ResponseWriter.Write(event)
 }
 
-// Two members are cut off in each slot in which the preferences of slot 15 are tried, and are back before its block.
+// Two members are cut off in each slot in which the preferences of slot 15 are due, and are back before its block.
 // Lighthouse builds for the pool without them, which shows that the committee can sign that block.
 func TestABlockLandsAfterAnOutageThatCostItsPreferences(t *testing.T) {
 	t.Parallel()
 	for _, client := range []string{"lighthouse", "prysm"} {
 		t.Run(client, func(t *testing.T) {
 			t.Parallel()
-			if client == "prysm" {
-				known.Bug(t, "M2702", "13 of 16 blocks landed")
-			}
 			scenario := `{slots: 16, slots_per_epoch: 4, validators: 8, ethereum_times: true, own_blocks: true, block_kb: 4, gloas_epoch: 0,
 proposal_share: 1, preparation: true, dialects: [` + client + `], events: [
 {at: 10.9, for: 1, who: {ids: [1, 2]}, do: isolate}, {at: 13.9, for: 1, who: {ids: [1, 2]}, do: isolate}]}`
@@ -379,5 +375,18 @@ proposal_share: 1, preparation: true, dialects: [` + client + `], events: [
 				t.Errorf("%d of %d blocks landed", r.LandedProposals, r.Proposals)
 			}
 		})
+	}
+}
+
+// As above. Under Izar each try takes a leaf, so there is none in between.
+func TestUnderIzarABlockLandsAfterAnOutageThatCostItsPreferences(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "M3108", "13 of 16 blocks landed")
+	scenario := `{slots: 16, slots_per_epoch: 4, validators: 8, ethereum_times: true, own_blocks: true, block_kb: 4, gloas_epoch: 0,
+heze_epoch: 0, izar_epoch: 0, proposal_share: 1, preparation: true, dialects: [prysm], events: [
+{at: 10.9, for: 1, who: {ids: [1, 2]}, do: isolate}, {at: 13.9, for: 1, who: {ids: [1, 2]}, do: isolate}]}`
+	options := virtual.Options{Scenario: scenario, Allow: append([]audit.Rule{audit.LostFees}, mayMissDuties...)}
+	if r := virtual.Run(t, options, nil).Report; r.LandedProposals < r.Proposals-2 {
+		t.Errorf("%d of %d blocks landed", r.LandedProposals, r.Proposals)
 	}
 }
