@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"net/http"
 	"strings"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
@@ -16,7 +18,12 @@ const offsetSize = 4 // in SSZ
 var (
 	// ErrOtherBlock says that a block was not sent to the node, since it is not the one that was wanted.
 	ErrOtherBlock = errors.New("it is no block of that slot on our node's head")
-	errHasBlobs   = errors.New("before Gloas, a node takes no block without its blobs")
+	// ErrBadBlock says that the block itself is at fault. Any other failure may be the node's.
+	ErrBadBlock = errors.New("the block is not valid")
+	// ErrIgnoredBlock says that the node has not imported the block. It may be false, or have come by gossip just now.
+	ErrIgnoredBlock = errors.New("the node has accepted the block, but not imported it")
+
+	errHasBlobs = errors.New("before Gloas, a node takes no block without its blobs")
 )
 
 // BlockToHandOn returns the SSZ of a signed block, unless another node could not import that alone.
@@ -56,14 +63,20 @@ func (c *Client) HandBlock(ctx context.Context, slot duty.Slot, parent duty.Root
 	if !chain.RulesAt(slot).SeparatePayload {
 		r.path = "/eth/v2/beacon/blocks?broadcast_validation=consensus" // a Prysm from before Gloas checks nothing for less
 		if err := checkNoBlobs(signed); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrBadBlock, err)
 		}
 		r.body = asContents(signed)
 	}
-	if err := c.preferred().post(ctx, r); err != nil && !saysItHas(err) {
+	switch status, err := c.preferred().publish(ctx, r); {
+	case saysItHas(err):
+		return nil
+	case status == http.StatusBadRequest:
+		return fmt.Errorf("%w: %w", ErrBadBlock, err)
+	case status == http.StatusAccepted:
+		return ErrIgnoredBlock
+	default:
 		return err
 	}
-	return nil
 }
 
 // isChildOf reads what the signed blocks of all forks begin with: the block's offset, and there its slot, proposer and parent.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -58,6 +59,25 @@ func TestAFellowsErrandThatHangsCostsANodeNoTrust(t *testing.T) {
 			})
 		})
 	}
+}
+
+type answersWith int
+
+func (status answersWith) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: int(status), Body: http.NoBody}, nil
+}
+
+func TestOnlyA200ImportsAHandedBlockAndOnlyA400BlamesIt(t *testing.T) {
+	several(t, 1, func(r *rig) {
+		ok(r.client.Chain(r.t.Context()))
+		for _, status := range []int{200, 202, 400, 413, 429, 500, 503} {
+			r.client.nodes()[0].http.Transport = answersWith(status)
+			err := r.client.HandBlock(r.t.Context(), 3, blockRoot(2), bareBlock(3, blockRoot(2)))
+			if (err == nil) != (status == 200) || errors.Is(err, ErrBadBlock) != (status == 400) {
+				t.Errorf("status %d gives %v", status, err)
+			}
+		}
+	})
 }
 
 func TestAHandedBlocksOffsetsAreReadAsTheLibraryWritesThem(t *testing.T) {

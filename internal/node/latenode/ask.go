@@ -2,6 +2,7 @@ package latenode
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ const (
 	// turn is how long a fellow has before we ask the next too.
 	// The first has longer, since a busy one needs over 100 ms, and each that we ask sends the whole block.
 	turn, firstTurn = 50 * time.Millisecond, 150 * time.Millisecond
-	// barredSlots is how long we ask nothing of a fellow whose block our node has not taken.
+	// barredSlots is how long we ask nothing of a fellow whose block was false.
 	barredSlots = 256
 
 	// A node names its new head within eventLag of its answer, unless it was importing the block anyway.
@@ -53,7 +54,9 @@ type source struct {
 	sightedAt time.Time
 	isAsked   bool
 	pieces    [][]byte
-	isSpent   bool // its block has gone to the node
+	isSpent   bool              // its block has gone to the node, or need not
+	digest    [sha256.Size]byte // of that block
+	verdict   error             // why the node has not taken it
 }
 
 // Sighted says that a fellow has seen the block of the present slot.
@@ -172,20 +175,42 @@ func (c *Courier) takePiece(from cluster.OperatorID, m *message) {
 	}
 }
 
+// hand bars a fellow only for what is known of its block: the node has refused that, or has taken another in its place.
 func (c *Courier) hand(e *errand, parent duty.Root, signed []byte) {
 	ctx, cancel := context.WithTimeout(c.ctx, nodeTimeout)
 	defer cancel()
-	err := c.Node.HandBlock(ctx, e.slot, parent, signed)
+	digest := sha256.Sum256(signed)
+	err := c.verdictOn(e, digest)
+	if err == nil {
+		err = c.Node.HandBlock(ctx, e.slot, parent, signed)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err == nil {
+	if e.handing.digest, e.handing.verdict = digest, err; err == nil {
 		e.importedAt = time.Now()
+		for _, s := range e.sources {
+			if s.verdict != nil && !errors.Is(s.verdict, beacon.ErrOtherBlock) && s.digest != digest {
+				c.barredUntil[s.id] = e.slot + barredSlots
+			}
+		}
 		return
 	}
 	c.Log.Debug("our beacon node has not taken a fellow's block", "slot", e.slot, "peer", e.handing.id, "error", err)
-	if !errors.Is(err, beacon.ErrOtherBlock) {
+	if errors.Is(err, beacon.ErrBadBlock) {
 		c.barredUntil[e.handing.id] = e.slot + barredSlots
 	}
 	e.handing, e.turnEnd = nil, time.Now()
 	c.advance(e)
+}
+
+// verdictOn returns what the node has said against the same block from another fellow, or nil.
+func (c *Courier) verdictOn(e *errand, digest [sha256.Size]byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range e.sources {
+		if s.digest == digest && (errors.Is(s.verdict, beacon.ErrBadBlock) || errors.Is(s.verdict, beacon.ErrIgnoredBlock)) {
+			return s.verdict
+		}
+	}
+	return nil
 }

@@ -4,8 +4,8 @@
 // so nothing that signs depends on this package.
 //
 // A liar can do little with it. We take a block only from a fellow that we have asked, and only on our node's head. The
-// node checks the proposer's signature before it passes the block on, and we then ask no more of a fellow whose block it
-// has refused. However many fellows ask us, our node serves one block a slot.
+// node is told to check the block before it passes it on. We ask no more of a fellow whose block it has refused, or has
+// passed over for another. However many fellows ask us, our node serves one block a slot.
 package latenode
 
 import (

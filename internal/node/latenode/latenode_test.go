@@ -2,6 +2,7 @@ package latenode
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/lab/samples"
 )
@@ -39,6 +41,9 @@ type member struct {
 	lag        time.Duration // of the node's head
 	importSlow bool          // so that a handed block does not help
 	lie        func(to id, question *message)
+
+	toFalseBlock error // the node's answer, unless that is a refusal
+	failsIn      duty.Slot
 
 	mu                  sync.Mutex
 	head                duty.Slot
@@ -72,7 +77,10 @@ func (m *member) BlockToHandOn(_ context.Context, slot duty.Slot, _ duty.Root, _
 func (m *member) HandBlock(_ context.Context, slot duty.Slot, parent duty.Root, signed []byte) error {
 	m.count(&m.handed)
 	if !bytes.Equal(signed, blockOf(slot)) || parent != rootOf(slot-1) {
-		return errors.New("status 400")
+		return cmp.Or(m.toFalseBlock, beacon.ErrBadBlock)
+	}
+	if m.failsIn == slot {
+		return errors.New("status 500")
 	}
 	if !m.importSlow {
 		time.Sleep(importTime)
@@ -221,6 +229,31 @@ func TestLiarsNeitherLoadOurNodeNorKeepTheBlockFromIt(t *testing.T) {
 					t.Errorf("the node got %d blocks in %d slots, and had the true ones after %v", all[0].handed, slots, waits)
 				}
 			})
+		})
+	}
+}
+
+func TestANodesOwnFailureBarsNoFellow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := newFellows(t, 4, 2*time.Second)
+		all[0].failsIn = 4
+		if waits := all.play(2, 12); slices.Max(waits[3:]) > shortPatience+ms+3*trip+importTime {
+			t.Errorf("the node had the blocks after %v", waits)
+		}
+	})
+}
+
+func TestAFalseBlockThatTheNodeDoesNotRefuseBarsItsSender(t *testing.T) {
+	for _, answer := range []error{beacon.ErrIgnoredBlock, errors.New("status 500")} {
+		synctest.Test(t, func(t *testing.T) {
+			all := newFellows(t, 4, 2*time.Second)
+			all[0].toFalseBlock = answer
+			all[1].lie = func(to id, question *message) {
+				all[to].Frame(1, message{Slot: question.Slot, Pieces: 1, Piece: []byte{1}}.frame())
+			}
+			if waits := all.play(2, 12); slices.Max(waits) > 2*importTime || all[0].handed != 11 {
+				t.Errorf("with %q the node got %d blocks in 10 slots, and had the true ones after %v", answer, all[0].handed, waits)
+			}
 		})
 	}
 }
