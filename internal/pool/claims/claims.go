@@ -135,15 +135,20 @@ func membersKey(signed tbls.Signature) wallet.Key {
 func open(ctx context.Context, s *sender.Sender, by Witnesses, keys []*Key) (_ *Book, _ []*Key, err error) {
 	b := &Book{sender: s, witnesses: by, proved: map[duty.Root]map[duty.Address]anchor.Claim{}}
 	if b.chainID, err = s.Node.ChainID(ctx); err == nil {
-		err = b.askNodes(ctx, func(p prover) error {
-			_, err := p.readHead(ctx, keys)
-			return err
-		})
+		err = b.Read(ctx, keys)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("cannot read the keys' claims: %w", err)
 	}
 	return b, keys, nil
+}
+
+// Read brings some keys' claims up to the head.
+func (b *Book) Read(ctx context.Context, keys []*Key) error {
+	return b.askNodes(ctx, func(p prover) error {
+		_, err := p.readHead(ctx, keys)
+		return err
+	})
 }
 
 // Foresee has the command's next quote cover what a goal will cost.

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -78,17 +79,36 @@ func (c *command) takeClaims(plan claiming) (map[tbls.PublicKey]error, error) {
 }
 
 // claimsToStop returns the claims of some keys, and has the next quote cover the release of this pool's.
-func (c *command) claimsToStop(secrets []*tbls.SecretKey) (map[tbls.PublicKey]*claims.Key, error) {
+func (c *command) claimsToStop(secrets []*tbls.SecretKey) (*claims.Book, map[tbls.PublicKey]*claims.Key, error) {
 	book, keys, err := c.openClaims(secrets)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	book.Foresee(claims.Release, keys)
 	byKey := map[tbls.PublicKey]*claims.Key{}
 	for _, k := range keys {
 		byKey[k.Public] = k
 	}
-	return byKey, nil
+	return book, byKey, nil
+}
+
+// readClaimsAgain follows a stop's wait, in which a reorg may have given a claim to another pool. It returns why that is
+// not known, for each key whose claim no switch shows to be ours for good.
+func (c *command) readClaimsAgain(book *claims.Book, claimed map[tbls.PublicKey]*claims.Key) map[tbls.PublicKey]error {
+	unsure := filter(slices.Collect(maps.Values(claimed)), func(k *claims.Key) bool {
+		first := c.FinalState().Validator(manifest.ImportID(k.Public)).Generation(0)
+		return first == nil || first.OfOldLog() || !k.Ours()
+	})
+	if len(unsure) == 0 {
+		return nil
+	}
+	failures := map[tbls.PublicKey]error{}
+	if err := book.Read(c.ctx, unsure); err != nil {
+		for _, k := range unsure {
+			failures[k.Public] = fmt.Errorf("cannot tell whether another pool has claimed it: %w", err)
+		}
+	}
+	return failures
 }
 
 // perhapsSent returns those of some keys whose first import has no switch in the log, although an earlier run may have

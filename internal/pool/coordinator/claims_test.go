@@ -174,6 +174,25 @@ func TestAClaimThatAReorgGivesToAnotherPoolDealsNothing(t *testing.T) {
 	})
 }
 
+func TestAStopSeesAClaimThatAReorgGivesAwayWhileItWaits(t *testing.T) {
+	withRival(t, func(r rivals) {
+		r.ok(r.other.ReadLog(r.Context()))
+		r.ledger.StallFinality(true)
+		r.killedAt(claimWait, 3, func(ctx context.Context) { _, _ = r.importInto(ctx, r.pool) })
+		var reorg sync.WaitGroup
+		reorg.Go(func() {
+			time.Sleep(5 * slotLength)
+			r.ledger.Reorg(1000, true)
+			r.write(claimOf(r.other, 1))
+			r.ledger.StallFinality(false)
+		})
+		_, o, err := r.pool.Stop(r.Context(), r.secrets())
+		if reorg.Wait(); o == nil || !o.InOtherPool[r.keys[0].Secret.PublicKey()] {
+			r.Errorf("the stop gives %+v and %v", o, err)
+		}
+	})
+}
+
 // The node says that the key's claim is the importer's own, and its proofs are of a state in which that is so.
 func TestANodeThatLiesAboutAClaimHasNothingDealt(t *testing.T) {
 	withRival(t, func(r rivals) {
