@@ -48,6 +48,21 @@ func TestAStuckSpareDoesNotStandInForASlowNode(t *testing.T) {
 	})
 }
 
+func TestASpareThatNeverAnsweredFailsNoLookUpOnAnEmptyChain(t *testing.T) {
+	several(t, 2, func(r *rig) {
+		r.nodes[1].dead, r.empty = true, map[uint64]bool{}
+		for slot := range uint64(20) {
+			r.empty[2+slot] = true
+		}
+		r.at(12.5, func() {})
+		ok(r.client.Chain(r.t.Context()))
+		ok(r.client.CurrentSlot(r.t.Context()))
+		if _, err := r.client.Accounts(r.t.Context(), []duty.ValidatorIndex{1}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // failing counts the requests for a path, and refuses them until it is fixed.
 type failing struct {
 	http.RoundTripper

@@ -148,7 +148,9 @@ func askOfState[T any](ctx context.Context, c *Client, r request, q question[T])
 			return none, n.failed(r, errSyncing)
 		}
 		mayBeAhead := func(other *node) bool {
-			return other.mayBeInSync() && (!c.seemsStuck(other) || other.snapshot().head > n.snapshot().head)
+			seen := other.snapshot()
+			isUnreached := seen.head == 0 && seen.problem != nil && !errors.Is(seen.problem, errOvertaken)
+			return other.mayBeInSync() && !isUnreached && (!c.seemsStuck(other) || seen.head > n.snapshot().head)
 		}
 		if c.seemsStuck(n) && slices.ContainsFunc(c.nodes(), mayBeAhead) {
 			return none, n.failed(r, errors.New("its head is over an epoch old"))
