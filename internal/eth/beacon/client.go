@@ -54,8 +54,8 @@ type Client struct {
 	chain      atomic.Pointer[duty.Chain]
 	mu         sync.Mutex
 	nextNodeID int
-	spec       duty.ChainSpec        // from Require
-	isInVain   func(duty.Epoch) bool // from CrossNoForkIf
+	spec       duty.ChainSpec // from Require
+	fellows    FellowsForks   // from HeedFellows
 }
 
 // New returns a client of the nodes at some http or https URLs, the first being preferred. It sends nothing yet.

@@ -73,6 +73,7 @@ func withBuiltInForks(claim Claim) []duty.Fork {
 // So a fallback's forks count only while every node before it is silent or refused, and a silent node's are forgotten.
 // A node that lacks a built-in fork is out of date, and goes last. So does one that a fork has left behind,
 // unless no committee could sign under that fork: on an empty chain, a fallback that lies would give the same answers.
+// That takes some slots to see, or only the fork's first block if enough fellows' nodes date the fork too.
 // While no node is in contact, nothing is signed, and the last schedule stays.
 func (c *Client) chooseForks() {
 	c.mu.Lock()
@@ -95,8 +96,12 @@ func (c *Client) chooseForks() {
 	chosen := inContact[max(0, slices.IndexFunc(inContact, upToDate))]
 	present, _ := chain.SlotAt((*c.wall.Load())())
 	overrules := func(h health) bool {
-		fork, crossed := h.leftBehind(chosen, chain, present)
-		return crossed && (c.isInVain == nil || !c.isInVain(fork.Epoch))
+		fork, crossed := h.crossedWithout(chosen, chain, present)
+		if !crossed || c.fellows.Lack != nil && c.fellows.Lack(fork.Epoch) {
+			return false
+		}
+		isStuck := chosen.inSyncBefore != 0 && !chosen.hasRecentHead(present) || chosen.outOfSync
+		return isStuck || chosen.head < chain.FirstSlot(fork.Epoch) && c.fellows.Date != nil && c.fellows.Date(fork.Epoch)
 	}
 	if i := slices.IndexFunc(inContact, overrules); i >= 0 {
 		chosen = inContact[i]
@@ -108,11 +113,17 @@ func (c *Client) chooseForks() {
 	chain.SetBlobLimits(chosen.blobLimits)
 }
 
-// CrossNoForkIf has the client follow no fallback over a fork of some epoch while isInVain says so. That must not call the client.
-func (c *Client) CrossNoForkIf(isInVain func(duty.Epoch) bool) {
+// FellowsForks say what the nodes of an operator's fellows know of a fork of some epoch. Neither may call the client.
+type FellowsForks struct {
+	Lack func(duty.Epoch) bool // no committee could sign under it
+	Date func(duty.Epoch) bool // each committee could, with us
+}
+
+// HeedFellows has the client weigh their word before it follows a fallback over a fork.
+func (c *Client) HeedFellows(fellows FellowsForks) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.isInVain = isInVain
+	c.fellows = fellows
 }
 
 // NoForkFrom returns the epoch after the last fork that any of the nodes has dated, or 0 if none has answered yet.
@@ -125,16 +136,15 @@ func (c *Client) NoForkFrom() (from duty.Epoch) {
 	return from
 }
 
-// leftBehind returns a fork that we sign for, if a node has crossed it and another was not upgraded for it.
-// The other node then lists only the earlier forks, and takes no more blocks. While it does take them, the fork has not come.
-func (h health) leftBehind(other health, ours *duty.Chain, present duty.Slot) (_ duty.Fork, crossed bool) {
+// crossedWithout returns a fork that we sign for, if a node has crossed it and another was not upgraded for it.
+// If that is so, the other node takes no more blocks. While it does take them, the fork has not come.
+func (h health) crossedWithout(other health, ours *duty.Chain, present duty.Slot) (_ duty.Fork, crossed bool) {
 	shared := len(other.forks)
 	if len(h.forks) <= shared || !slices.Equal(h.forks[:shared], other.forks) {
 		return duty.Fork{}, false
 	}
 	reached := h.forkAt(ours, ours.EpochOf(min(h.head, present)))
-	isStuck := other.inSyncBefore != 0 && !other.hasRecentHead(present) || other.outOfSync
-	return reached, reached.Name != "" && slices.Contains(h.forks[shared:], reached) && isStuck
+	return reached, reached.Name != "" && slices.Contains(h.forks[shared:], reached)
 }
 
 // forkAt returns the fork that holds in an epoch by the node's own schedule.

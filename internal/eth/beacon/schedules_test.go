@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -129,5 +130,26 @@ func TestANodeOnTheOldChainGoesLast(t *testing.T) {
 		if got := c.preferred(); got != c.nodes()[want] {
 			t.Errorf("in slot %d we go by %s", slot, got.name)
 		}
+	}
+}
+
+func TestAFallbacksForkCountsFromItsFirstBlockIfTheFellowsDateIt(t *testing.T) {
+	old := []duty.Fork{{Name: duty.Fulu, Version: fuluVersion}}
+	upgraded := append(slices.Clone(old), duty.Fork{Name: duty.Gloas, Version: unknownVersion, Epoch: 2})
+	const fork = 16
+	for _, test := range []struct {
+		first, fallback duty.Slot // their heads
+		isDated, want   bool
+	}{{fork - 1, fork, true, true}, {fork - 1, fork, false, false}, {fork - 1, fork - 1, true, false}, {fork, fork, true, false}} {
+		several(t, 2, func(r *rig) {
+			c := r.client
+			r.at(fork+0.2, func() {})
+			c.HeedFellows(FellowsForks{Date: func(duty.Epoch) bool { return test.isDated }})
+			c.nodes()[0].health = health{admitted: true, forks: old, head: test.first, inSyncBefore: fork + 1}
+			c.nodes()[1].health = health{admitted: true, forks: upgraded, head: test.fallback, inSyncBefore: fork + 1}
+			if c.chooseForks(); (c.chain.Load().ForkAt(2).Name == duty.Gloas) != test.want {
+				t.Errorf("%+v: we go by %v", test, c.chain.Load().ForkAt(2))
+			}
+		})
 	}
 }

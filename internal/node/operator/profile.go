@@ -12,6 +12,12 @@ func (o *operator) fellowsLackFork(epoch duty.Epoch) bool {
 	return seats != nil && o.profiles.AllLackFork(seats.CommitteesOf(o.record.ID), epoch)
 }
 
+// fellowsDateFork reports whether each of our committees could sign under a fork of that epoch.
+func (o *operator) fellowsDateFork(epoch duty.Epoch) bool {
+	seats := o.driver.InService()
+	return seats != nil && o.profiles.AllDateFork(seats.CommitteesOf(o.record.ID), epoch)
+}
+
 // profile is what our peers learn of this build and its settings.
 func (c Config) profile() profiles.Profile {
 	return profiles.Profile{

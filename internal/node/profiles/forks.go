@@ -24,3 +24,20 @@ func (e *Exchange) AllLackFork(committees []*cluster.Committee, epoch duty.Epoch
 	}
 	return len(committees) > 0 && !slices.ContainsFunc(committees, maySign)
 }
+
+// AllDateFork reports whether, in each committee, 2f peers say that one of their nodes dates a fork in an epoch, or later.
+// At least f of those are honest.
+func (e *Exchange) AllDateFork(committees []*cluster.Committee, epoch duty.Epoch) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	isShort := func(c *cluster.Committee) bool {
+		dating := 0
+		for _, member := range c.Members {
+			if e.peers[member].NoForkFrom > epoch {
+				dating++
+			}
+		}
+		return dating < 2*c.F()
+	}
+	return len(committees) > 0 && !slices.ContainsFunc(committees, isShort)
+}

@@ -34,3 +34,14 @@ func TestAForkIsInVainOnlyIfEachCommitteeHasOverFMembersThatLackIt(t *testing.T)
 		}
 	}
 }
+
+func TestAForkIsBackedOnlyIfEachCommitteeHas2fPeersThatDateIt(t *testing.T) {
+	e := NewExchange(Profile{}, func(cluster.OperatorID, []byte) {})
+	for peer, from := range map[cluster.OperatorID]duty.Epoch{2: 10, 3: 10, 4: 9} {
+		e.Frame(peer, Format.Append([]byte{Tag}, &Profile{NoForkFrom: from}))
+	}
+	backed, short := &cluster.Committee{Members: []cluster.OperatorID{1, 2, 3, 4}}, &cluster.Committee{Members: []cluster.OperatorID{1, 2, 4, 5}}
+	if !e.AllDateFork([]*cluster.Committee{backed}, 9) || e.AllDateFork([]*cluster.Committee{backed, short}, 9) || e.AllDateFork(nil, 9) {
+		t.Error("it has miscounted")
+	}
+}
