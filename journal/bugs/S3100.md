@@ -8,8 +8,8 @@
 
 **Cause.** `HasValidated` asked for the envelope by slot. Lighthouse then gives its head's `execution_optimistic`, and not the payload's.
 
-**Fix.** The witness reads the header first, and asks for the block and the envelope by that root. Nothing excuses an optimistic envelope. See [the decision](../decisions/one-judge.md).
+**Fix.** Under Gloas the witness reads the header first, and asks for the block and the envelope by that root. Nothing excuses an optimistic envelope. See [the decision](../decisions/one-judge.md).
 
-**Cost.** One more small request in each reading of a log.
+**Cost.** Under Gloas, one more small request in each reading of a log.
 
 **Test.** `TestOnlyWhatANodeHasValidatedCountsAndAllOfThatDoes`, and the control `envelopeBySlot` of `model/proofs`.

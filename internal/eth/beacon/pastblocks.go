@@ -86,43 +86,39 @@ type WinningBid struct {
 
 // Body reads a block. It asks for a form without the payload, which a node would have to fetch from its execution node.
 func (p Past) Body(ctx context.Context, block Header) (Body, error) {
-	body, isOptimistic, err := p.node.rawBody(ctx, block)
-	if r := bodyRequest(block.Root, p.Chain().RulesAt(block.Slot)); err == nil && isOptimistic && !p.node.excuses(ctx, r, block.Root) {
-		return Body{}, p.node.failed(r, errOptimistic)
+	read, err := p.node.rawBody(ctx, block.Root.String(), block.Slot)
+	if err == nil && read.isOptimistic && !p.node.hasVerified(ctx, block.Root) {
+		return Body{}, fmt.Errorf("beacon node %s: %w", p.node.name, errOptimistic)
 	}
-	return body, err
+	return read.Body, err
 }
 
-func bodyRequest(block duty.Root, rules *duty.Rules) request {
-	r := request{path: "/eth/v2/beacon/blocks/" + block.String(), limit: maxPastBlock}
+// rawBody reads a block, which must be of a slot unless that is AtHead. Its answer is not judged.
+// A block in SSZ does not say whether it is optimistic, but its header has.
+func (n *node) rawBody(ctx context.Context, id string, slot duty.Slot) (bodyAnswer, error) {
+	rules := n.owner.chain.Load().RulesAt(slot)
+	if slot == AtHead {
+		rules = n.owner.chain.Load().RulesAt(n.owner.presentSlot())
+	}
+	r, parse := request{path: "/eth/v2/beacon/blocks/" + id, limit: maxPastBlock}, parseBody
 	switch {
 	case rules.HashBased:
-		r.accept = contentSSZ
+		r.accept, parse = contentSSZ, parseIzarBody
 	case !rules.SeparatePayload:
-		r.path = "/eth/v1/beacon/blinded_blocks/" + block.String()
-	}
-	return r
-}
-
-// rawBody is Past.Body before its answer is judged. A block in SSZ does not say whether it is optimistic, but its header has.
-func (n *node) rawBody(ctx context.Context, block Header) (_ Body, isOptimistic bool, _ error) {
-	rules := n.owner.chain.Load().RulesAt(block.Slot)
-	r, parse := bodyRequest(block.Root, rules), parseBody
-	if rules.HashBased {
-		parse = parseIzarBody
+		r.path = "/eth/v1/beacon/blinded_blocks/" + id
 	}
 	answer, _, err := n.call(ctx, r)
 	if err != nil {
-		return Body{}, false, markNoHistory(err)
+		return bodyAnswer{}, markNoHistory(err)
 	}
 	read, err := parse(answer)
-	if err == nil && (read.slot != block.Slot || read.Payload == duty.Root{} || (read.Bid != nil) != rules.SeparatePayload) {
+	if err == nil && (slot != AtHead && read.slot != slot || read.Payload == duty.Root{} || (read.Bid != nil) != rules.SeparatePayload) {
 		err = errors.New("the answer is another block, or names no payload")
 	}
 	if err != nil {
-		return Body{}, false, n.failed(r, err)
+		return bodyAnswer{}, n.failed(r, err)
 	}
-	return read.Body, read.isOptimistic, nil
+	return read, nil
 }
 
 type bodyAnswer struct {

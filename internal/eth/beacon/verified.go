@@ -145,11 +145,11 @@ func (n *node) isVerified(ctx context.Context, block Header) bool {
 func (n *node) passesOver(ctx context.Context, block Header, parent verifiedBlock) bool {
 	ctx, cancel := blameless(ctx)
 	defer cancel()
-	its, _, err := n.rawBody(ctx, block)
+	its, err := n.rawBody(ctx, block.Root.String(), block.Slot)
 	if err != nil {
 		return false
 	}
-	parents, _, err := n.rawBody(ctx, Header{Slot: parent.slot, Root: parent.root})
+	parents, err := n.rawBody(ctx, parent.root.String(), parent.slot)
 	return err == nil && its.Bid != nil && parents.Bid != nil && its.Bid.Parent == parents.Bid.Parent
 }
 

@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
@@ -32,7 +33,7 @@ func (c *Client) Witnesses() (all []Witness) {
 // ValidPayload is an execution block that a node has validated, and that its chain has.
 type ValidPayload struct {
 	Slot  duty.Slot // of the beacon block that shows this
-	Block duty.Root // likewise
+	Block duty.Root // under Gloas, its root
 	Hash  duty.Root
 	Bid   duty.Root // under Gloas, the payload that this beacon block has bid for. See HasValidated
 }
@@ -50,21 +51,28 @@ func (p Past) ValidPayload(ctx context.Context, slot duty.Slot) (ValidPayload, e
 	id := stateID(slot)
 	if slot == AtFinal {
 		id = finalizedID
+	} else if present := p.client.presentSlot(); !p.node.hasOwnPayload(present) && (slot == AtHead || !p.node.hasOwnPayload(slot)) {
+		// Such a block is as valid as its payload, so one request will do.
+		read, err := p.node.rawBody(ctx, id, slot)
+		if err == nil && read.isOptimistic {
+			return ValidPayload{}, fmt.Errorf("beacon node %s: %w", p.node.name, errOptimistic)
+		}
+		return ValidPayload{Slot: read.slot, Hash: read.Payload}, err
 	}
 	block, err := p.node.readHeader(ctx, id)
 	if err != nil {
 		return ValidPayload{}, markNoHistory(err)
 	}
-	var body Body
+	var read bodyAnswer
 	if slot == AtFinal { // only the head can settle that this block is valid, and has: see excuses
-		body, _, err = p.node.rawBody(ctx, block)
+		read, err = p.node.rawBody(ctx, block.Root.String(), block.Slot)
 	} else {
-		body, err = p.Body(ctx, block)
+		read.Body, err = p.Body(ctx, block)
 	}
-	if body.Bid != nil {
-		return ValidPayload{block.Slot, block.Root, body.Bid.Parent, body.Bid.Payload}, err
+	if read.Bid != nil {
+		return ValidPayload{block.Slot, block.Root, read.Bid.Parent, read.Bid.Payload}, err
 	}
-	return ValidPayload{Slot: block.Slot, Block: block.Root, Hash: body.Payload}, err
+	return ValidPayload{Slot: block.Slot, Hash: read.Payload}, err
 }
 
 // HasValidated reports whether the node has imported the payload that a block has bid for, and is not optimistic about it.
