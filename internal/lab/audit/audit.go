@@ -99,6 +99,7 @@ func Judge(dir string) (*Result, error) {
 			r.checkStores(v, p)
 			r.checkGeneration(v, p)
 			r.checkNodeWasFit(v, p)
+			r.checkLoan(v, p)
 			r.countForgotten(p)
 		}
 	}

@@ -89,7 +89,8 @@
 //   - Wrong block: a block or a registration that pays another than the fee recipient; or other graffiti, where no member
 //     lies.
 //   - Blind signing: a signature under the unknown fork; or a partial from an operator whose node has been syncing or
-//     optimistic for two slots.
+//     optimistic for two slots. Or one from an operator whose node is down, unless it is for a block, and f + 1 members
+//     have told it that the slot has begun.
 //
 // # Under Gloas
 //
@@ -123,7 +124,8 @@
 //   - Reused leaf: two uses of a leaf have each reached the chain, or have partials from two members besides one liar. In
 //     a committee with no liar, any member is tried as that one.
 //   - Wrong leaf: an honest member signs at another duty's leaf, before the leaf's period, or at a lane's leaf from
-//     before its last start that it cannot have regained.
+//     before its last start that it cannot have regained. Or it has been one of two honest signers at a lane's leaf, and
+//     signs there again, sends a coin share for another message, or calls the leaf unused.
 //   - Exited stake: the fork exits a validator that still has a balance.
 //
 // # Income

@@ -19,9 +19,10 @@ const periodEpochs = 8
 // izarValidator is the part of a validator's record that only a scenario with Izar has.
 type izarValidator struct {
 	xmss     record.XMSSKey
-	exited   bool         // by the fork
-	izarGwei uint64       // its stake from the fork on
-	uses     []record.Use // of members that were never Byzantine
+	exited   bool          // by the fork
+	izarGwei uint64        // its stake from the fork on
+	uses     []record.Use  // of members that were never Byzantine
+	words    []record.Word // likewise
 }
 
 func (v *validator) keys() ethspec.Keys {

@@ -68,6 +68,7 @@ func (r *run) checkLeaves() {
 		if slices.ContainsFunc(v.generations, (*generation).outnumbered) {
 			continue
 		}
+		r.checkSpentLeaves(v, book)
 		for _, s := range signatures[v.Index] {
 			behind := book.at(s.Leaf, use{s.root, string(s.Randomizer[:])})
 			if behind.onChain = true; len(behind.senders) == 0 && !r.launcher.NoPartials {

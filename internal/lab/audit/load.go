@@ -30,6 +30,7 @@ type run struct {
 	duties     []record.Duty // in order of slot, without repeats
 	looks      map[uint32][]storeLook
 	crossings  []record.Crossing
+	answers    map[nodeSlot][]record.Word // by lender; nil if the record has none
 	result     *Result
 }
 
@@ -99,6 +100,7 @@ func load(dir string) (*run, error) {
 	}
 	return r, errors.Join(
 		r.loadDuties(dir), optional(r.loadStores(dir)), r.loadSignatures(dir), r.loadExtras(dir), r.loadGloas(dir), r.loadIzar(dir),
+		r.loadWords(dir),
 	)
 }
 

@@ -194,10 +194,12 @@ func (g *gathering) addPartials(folder string) error {
 		to := filepath.Join(g.dir, record.PartialsDir, filepath.Base(file.Path))
 		err = errors.Join(err, copyFile(file.Path, to), dropTornLine(to))
 	}
-	uses, _ := os.ReadDir(filepath.Join(folder, record.UsesDir)) // only a run with Izar has any
-	for _, file := range uses {
-		name := filepath.Join(record.UsesDir, file.Name())
-		err = errors.Join(err, copyFile(filepath.Join(folder, name), filepath.Join(g.dir, name)))
+	for _, dir := range []string{record.UsesDir, record.WordsDir} {
+		files, _ := os.ReadDir(filepath.Join(folder, dir)) // not every run has any
+		for _, file := range files {
+			name := filepath.Join(dir, file.Name())
+			err = errors.Join(err, copyFile(filepath.Join(folder, name), filepath.Join(g.dir, name)))
+		}
 	}
 	return err
 }

@@ -153,7 +153,14 @@ func (b *briefing) seams(base operator.Seams, log *slog.Logger, fail func(error)
 		if err != nil {
 			return seams, err
 		}
-		seams.Links = faults.Tap(seams.Links, b.noteStandstills(keep))
+		words, err := record.CreateWords(b.Record, b.Timetable.Operator)
+		if err != nil {
+			return seams, err
+		}
+		seams.Links = faults.TapAnswers(faults.Tap(seams.Links, b.noteStandstills(keep)), appendTo(words, fail))
+		if b.Uses {
+			seams.Links = faults.TapLeafWords(seams.Links, b.Timetable.Operator, appendTo(words, fail))
+		}
 	}
 	if b.Uses {
 		file, err := record.CreateUses(b.Record, b.Timetable.Operator)

@@ -53,11 +53,16 @@ func PartialsFiles(dir string) ([]PartialsFile, error) {
 
 // EachUse streams the uses of all processes to visit, and passes over a torn line.
 func EachUse(dir string, visit func(Use)) error {
-	files, err := filesOfProcesses(filepath.Join(dir, UsesDir))
-	for _, f := range files {
-		err = errors.Join(err, eachLine(f.Path, true, visit))
-	}
+	_, err := eachOfProcesses(filepath.Join(dir, UsesDir), func(_ uint32, u Use) { visit(u) })
 	return err
+}
+
+func eachOfProcesses[T any](folder string, visit func(uint32, T)) (hasFiles bool, _ error) {
+	files, err := filesOfProcesses(folder)
+	for _, f := range files {
+		err = errors.Join(err, eachLine(f.Path, true, func(line T) { visit(f.Receiver, line) }))
+	}
+	return len(files) > 0, err
 }
 
 func filesOfProcesses(folder string) ([]PartialsFile, error) {

@@ -50,6 +50,7 @@ func TestReferenceOfScenarios(t *testing.T) {
 	p.Table(append(files,
 		[]string{reference.Code(record.PartialsDir + "/ID*.jsonl"), "each " + reference.LinkTo[record.Partial]() + " that one process received"},
 		[]string{reference.Code(record.UsesDir + "/ID*.jsonl"), "each " + reference.LinkTo[record.Use]() + " of a leaf by one process"},
+		[]string{reference.Code(record.WordsDir + "/ID*.jsonl"), "each " + reference.LinkTo[record.Word]() + " of one process"},
 	), "File", "Content")
 	p.Fields(
 		reflect.TypeFor[record.Report](), reflect.TypeFor[record.Run](), reflect.TypeFor[record.Cluster](), reflect.TypeFor[record.Slot](),
@@ -57,7 +58,7 @@ func TestReferenceOfScenarios(t *testing.T) {
 		reflect.TypeFor[scenario.Fault](), reflect.TypeFor[record.Store](), reflect.TypeFor[record.Successor](), reflect.TypeFor[record.Policy](),
 		reflect.TypeFor[record.Committee](), reflect.TypeFor[record.Selection](), reflect.TypeFor[record.Extra](), reflect.TypeFor[record.Block](),
 		reflect.TypeFor[record.Payload](), reflect.TypeFor[record.Envelope](), reflect.TypeFor[record.Offer](),
-		reflect.TypeFor[record.XMSSKey](), reflect.TypeFor[record.Crossing](), reflect.TypeFor[record.Use](),
+		reflect.TypeFor[record.XMSSKey](), reflect.TypeFor[record.Crossing](), reflect.TypeFor[record.Use](), reflect.TypeFor[record.Word](),
 	)
 	p.Check("scenarios.md")
 }
