@@ -93,6 +93,7 @@ func (o *options) work(cmd *cobra.Command, config operator.Config, log *logbuffe
 		if err != nil {
 			return err
 		}
+		worker.Writes = cli.WrittenVersions()
 		controls.Keeper, controls.Parent = &worker.Link, worker
 		keepersStops, keepersReloads = worker.Stops, worker.Reloads
 		unlock = func(configured string) (vault.Password, error) { return worker.Password(ctx, configured) }

@@ -38,6 +38,8 @@ func (o *options) takeFolderOver(cmd *cobra.Command, log *slog.Logger) error {
 	}
 	if !acceptsDowntime(cmd) {
 		if err := operator.CheckDowntime(o.dir); err != nil {
+			// A worker has died since this program was installed. Its refusal must not stop the operator's other pools.
+			keeper.RunKeepersProgram(func() { cmd.PrintErrf("The earlier program signs on, since %v\n", err) })
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
 	}

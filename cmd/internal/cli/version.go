@@ -2,6 +2,8 @@ package cli
 
 import (
 	"runtime"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -58,6 +60,16 @@ A build converts the files of the release before it, and refuses any version of 
 	}
 	Returns[versionResult](cmd)
 	return cmd
+}
+
+// WrittenVersions returns the version in which this program writes each format, by the name that VersionCommand prints.
+func WrittenVersions() map[string]int {
+	vaults, _ := strconv.Atoi(strings.TrimPrefix(vault.PagedVersion, "v")) // it is a number
+	versions := map[string]int{"vault": vaults, "slashing store": slashing.StoreVersion}
+	for _, format := range codec.Schemas() {
+		versions[format.Kind] = int(format.Version)
+	}
+	return versions
 }
 
 func printVersion(cmd *cobra.Command, v versionResult) {

@@ -222,7 +222,7 @@ func (s dutySource) addSyncMember(
 func (s dutySource) announce(ctx context.Context, list dutyList, now duty.Slot) error {
 	if len(list.syncSubnets) > 0 {
 		return s.client.post(ctx, request{
-			path: "/eth/v1/validator/sync_committee_subscriptions", body: encode(list.syncSubnets),
+			path: syncSubscriptionsPath, body: encode(list.syncSubnets),
 		})
 	}
 	if s.chain.AggregatorsPerCommittee == 0 {

@@ -35,7 +35,7 @@ func (f *follower) prepare(ctx context.Context) error {
 	epochOf := f.roster.recipientEpochs(f.chain, next)
 	var failure error
 	for indices := range slices.Chunk(f.roster.final(set.indices), indicesAtOnce) {
-		r := request{path: "/eth/v1/validator/prepare_beacon_proposer", body: set.preparation(epochOf, indices)}
+		r := request{path: preparationPath, body: set.preparation(epochOf, indices)}
 		failure = cmp.Or(failure, f.client.tell(ctx, func(ctx context.Context, n *node) error {
 			err := n.post(ctx, r)
 			dropped := refusedWith(err, http.StatusGone) || refusedWith(err, http.StatusNotFound)

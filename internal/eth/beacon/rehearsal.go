@@ -54,6 +54,8 @@ type Rehearsal struct {
 	*Client
 	// Ours are the validators of an operator that uses this node. It has told the node of their fee recipients.
 	Ours map[tbls.PublicKey]bool
+	// OfPools are all validators of that operator's pools, whose preferences gossip brings to any node.
+	OfPools map[tbls.PublicKey]bool
 	// IsStopped says that this operator does not run, so that a slot of its own will do for want of a stranger's.
 	IsStopped bool
 	// IsWanted reports whether an address may be the node's default fee recipient.
@@ -146,7 +148,9 @@ func (r *Rehearsal) tryValue(ctx context.Context, kind duty.Kind, what string, m
 		})
 	}
 	isSum := kind == duty.KindAggregate || kind == duty.KindContribution
-	if isSum && refusedWith(trial.Err, http.StatusNotFound) || errors.Is(trial.Err, duty.ErrNoBlock) {
+	// With no messages of a subnet, Nimbus answers 400, and Grandine and Prysm give a contribution with no bits.
+	hasNoMessages := kind == duty.KindContribution && refusedWith(trial.Err, http.StatusBadRequest) || errors.Is(trial.Err, duty.ErrNoMessages)
+	if isSum && refusedWith(trial.Err, http.StatusNotFound) || hasNoMessages || errors.Is(trial.Err, duty.ErrNoBlock) {
 		trial.Err, trial.Empty = nil, true
 	} else if errors.Is(trial.Err, errUntimed) { // the answer was read, and only an operator follows the payloads' arrival
 		trial.Err = nil
@@ -162,7 +166,8 @@ func (r *Rehearsal) tryBlocks(ctx context.Context) {
 	for try := 0; try < blockTries && r.Default == nil && ctx.Err() == nil; try++ {
 		trial := Trial{Kind: duty.KindProposal, What: "a block"}
 		var slot duty.Slot
-		slot, trial.Err = r.strangersSlot(ctx)
+		var proposer tbls.PublicKey
+		slot, proposer, trial.Err = r.strangersSlot(ctx)
 		isOurs := errors.Is(trial.Err, errOwnSlots) && r.IsStopped
 		if isOurs {
 			slot, trial.Err = r.present()+1, nil
@@ -187,22 +192,34 @@ func (r *Rehearsal) tryBlocks(ctx context.Context) {
 			continue
 		}
 		last := paid[len(paid)-1]
-		if r.IsWanted(last) || !chain.RulesAt(slot).SeparatePayload || slices.Equal(paid, slices.Repeat([]duty.Address{last}, blockTries)) {
+		if !chain.RulesAt(slot).SeparatePayload {
+			r.Default = &last
+		} else if preferred, err := r.hasPreferences(ctx, slot); preferred || err != nil && r.OfPools[proposer] {
+			paid = paid[:len(paid)-1]
+		} else if err == nil || r.IsWanted(last) || slices.Equal(paid, slices.Repeat([]duty.Address{last}, blockTries)) {
 			r.Default = &last
 		}
 	}
 	r.Trials = append(r.Trials, best)
 }
 
-// strangersSlot returns the next slot whose proposer is not ours.
-func (r *Rehearsal) strangersSlot(ctx context.Context) (duty.Slot, error) {
+// hasPreferences reports whether the node has been told whom to pay in a slot. Not every node says.
+func (r *Rehearsal) hasPreferences(ctx context.Context, slot duty.Slot) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.chain.Load().Span(duty.RequestTimeout))
+	defer cancel()
+	known, err := callForData[[]struct{}](ctx, r.nodes()[0], request{path: fmt.Sprint("/eth/v1/beacon/proposer_preferences?slot=", slot)})
+	return len(known) > 0, err
+}
+
+// strangersSlot returns the next slot whose proposer is not ours, and that proposer if the pools have validators.
+func (r *Rehearsal) strangersSlot(ctx context.Context) (_ duty.Slot, proposer tbls.PublicKey, _ error) {
 	chain, first := r.chain.Load(), r.present()+1
 	for slot := first; slot < first+farthestStranger; slot++ {
 		if chain.RulesAt(slot).HashBased {
-			return 0, fmt.Errorf("%w, since under Izar a node builds only with its proposer's secret", ErrNotTried)
+			return 0, proposer, fmt.Errorf("%w, since under Izar a node builds only with its proposer's secret", ErrNotTried)
 		}
-		if len(r.Ours) == 0 {
-			return slot, nil
+		if len(r.Ours)+len(r.OfPools) == 0 {
+			return slot, proposer, nil
 		}
 		if !chain.RulesAt(first - 1).ProposerLookahead {
 			wait.Sleep(ctx, time.Until(chain.Start(chain.FirstSlot(chain.EpochOf(slot)))))
@@ -210,14 +227,17 @@ func (r *Rehearsal) strangersSlot(ctx context.Context) (duty.Slot, error) {
 		path := dutySource{chain: chain}.pathOf(listID{duty.KindProposal, min(chain.EpochOf(slot), chain.EpochOf(r.present())+1)})
 		proposers, err := callForData[[]assignment](ctx, r.nodes()[0], request{path: path})
 		if err != nil {
-			return 0, err
+			return 0, proposer, err
 		}
-		isOurs := func(a assignment) bool { return a.Slot == slot && r.Ours[a.PublicKey.padded] }
-		if !slices.ContainsFunc(proposers, isOurs) && chain.EpochOf(slot) <= chain.EpochOf(r.present())+1 {
-			return slot, nil
+		proposer = tbls.PublicKey{}
+		if at := slices.IndexFunc(proposers, func(a assignment) bool { return a.Slot == slot }); at >= 0 {
+			proposer = proposers[at].PublicKey.padded
+		}
+		if !r.Ours[proposer] && chain.EpochOf(slot) <= chain.EpochOf(r.present())+1 {
+			return slot, proposer, nil
 		}
 	}
-	return 0, errOwnSlots
+	return 0, proposer, errOwnSlots
 }
 
 // blockRequest is a proposer's, with no reveal.
@@ -276,7 +296,7 @@ func recipientOf(built duty.Value) duty.Address {
 	return duty.Address{}
 }
 
-// Probe makes the reading requests that a coming fork adds. Before its fork a node has no answer to them, so any refusal
+// Probe makes the requests that a coming fork adds. Before its fork a node has no answer to them, so any refusal
 // will do but that of the route itself.
 func (r *Rehearsal) Probe(ctx context.Context, fork duty.Fork) (trials []Trial) {
 	chain, slot := r.chain.Load(), r.present()
@@ -287,16 +307,24 @@ func (r *Rehearsal) Probe(ctx context.Context, fork duty.Fork) (trials []Trial) 
 	block, _ := r.blockRequest(duty.Query{Kind: duty.KindProposal, Slot: slot, RandaoReveal: noSignature, Fork: duty.Gloas}, fork.Rules())
 	vote, _ := questionFor(duty.Query{Kind: duty.KindPayloadAttestation, Slot: slot}, fork.Rules())
 	source, epoch := dutySource{chain: chain}, chain.EpochOf(slot)
-	for _, probe := range []struct {
+	type probe struct {
 		what string
 		request
-	}{
+	}
+	probes := []probe{
 		{"a block", block},
 		{"payload attestation data", vote},
 		{"payload attestation duties", request{path: source.pathOf(listID{duty.KindPayloadAttestation, epoch}), body: encode([]string{"0"})}},
 		{"proposal duties", request{path: dutiesPath(2, duty.KindProposal, epoch)}},
 		{"staked builders", buildersRequest()},
-	} {
+		{"the head's block", request{path: blocksPath + "/" + headID, limit: maxBlockAnswer}},
+	}
+	for _, path := range postsUnder(fork.Rules()) {
+		if !slices.Contains(postsUnder(chain.RulesAt(slot)), path) {
+			probes = append(probes, probe{path, request{path: path, fork: fork.Name, body: []byte("0")}})
+		}
+	}
+	for _, probe := range probes {
 		trials = append(trials, r.try(ctx, 0, probe.what, func(ctx context.Context) error {
 			n := r.nodes()[0]
 			_, _, err := n.call(ctx, probe.request)
@@ -305,7 +333,7 @@ func (r *Rehearsal) Probe(ctx context.Context, fork duty.Fork) (trials []Trial) 
 				return err
 			case slices.Contains([]int{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}, refused.status):
 				return n.failed(probe.request, ErrNoRoute)
-			case refused.status == http.StatusUnauthorized || refused.status == http.StatusForbidden:
+			case slices.Contains(proxyStatuses, refused.status):
 				return err
 			}
 			return nil

@@ -54,7 +54,7 @@ func (n *node) votersOf(ctx context.Context, chain *duty.Chain, sum duty.Sum) (v
 	var r request
 	var members []string
 	if sum.Message.Kind() == duty.KindAttestation {
-		r.path = fmt.Sprintf("/eth/v1/beacon/states/head/committees?epoch=%d&slot=%d&index=%d",
+		r.path = fmt.Sprintf(committeesPath+"?epoch=%d&slot=%d&index=%d",
 			chain.EpochOf(sum.Slot), sum.Slot, sum.Committee)
 		var listed []committee
 		if listed, err = callForData[[]committee](ctx, n, r); len(listed) == 1 {
@@ -62,7 +62,7 @@ func (n *node) votersOf(ctx context.Context, chain *duty.Chain, sum duty.Sum) (v
 		}
 	} else {
 		// A slot's messages go into the next slot's block, and so are its committee's.
-		r.path = fmt.Sprintf("/eth/v1/beacon/states/head/sync_committees?epoch=%d", chain.EpochOf(sum.Slot+1))
+		r.path = fmt.Sprintf(syncCommitteesPath+"?epoch=%d", chain.EpochOf(sum.Slot+1))
 		var all committee
 		if all, err = callForData[committee](ctx, n, r); len(all.Validators) == duty.SyncSubnets*sum.Length {
 			members = all.Validators[int(sum.Committee%duty.SyncSubnets)*sum.Length:][:sum.Length]

@@ -43,6 +43,9 @@ func NewContribution(c *altair.ContributionAndProof) (Contribution, error) {
 	return parseContribution(encoded)
 }
 
+// ErrNoMessages refuses an empty contribution.
+var ErrNoMessages = errors.New("contribution: it holds no message")
+
 func parseContribution(b []byte) (Contribution, error) {
 	var c altair.ContributionAndProof
 	if err := c.UnmarshalSSZ(b); err != nil {
@@ -50,7 +53,7 @@ func parseContribution(b []byte) (Contribution, error) {
 	}
 	sum := c.Contribution
 	if sum.AggregationBits.Count() == 0 {
-		return Contribution{}, errors.New("contribution: it holds no message")
+		return Contribution{}, ErrNoMessages
 	}
 	return Contribution{
 		Aggregator: ValidatorIndex(c.AggregatorIndex), Proof: tbls.Signature(c.SelectionProof),

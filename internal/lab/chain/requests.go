@@ -136,11 +136,16 @@ func (s *server) consolidate(source duty.ValidatorIndex, targetName []byte, slot
 const closingEpochs = 1000
 
 func (w *World) calendar() ledger.Calendar {
+	c := ledger.Calendar{Heze: math.MaxUint64}
+	if w.plan.HasGloas() {
+		c.Forks = append(c.Forks, w.firstSlotOf(firstEpoch+duty.Epoch(*w.plan.GloasEpoch)))
+	}
 	if w.plan.HezeEpoch == nil {
-		return ledger.Calendar{Heze: math.MaxUint64}
+		return c
 	}
 	heze := firstEpoch + duty.Epoch(*w.plan.HezeEpoch)
-	c := ledger.Calendar{Heze: w.firstSlotOf(heze)}
+	c.Heze = w.firstSlotOf(heze)
+	c.Forks = append(c.Forks, c.Heze)
 	if w.plan.IzarEpoch != nil && w.IzarEpoch() > heze+2*closingEpochs {
 		c.Closes = w.firstSlotOf(w.IzarEpoch() - closingEpochs)
 	}

@@ -27,6 +27,7 @@ var methods = map[string]func(*request) (any, error){
 	"eth_chainId": func(r *request) (any, error) {
 		return quantity(cmp.Or(r.view.fault.ChainID, r.ledger.cfg.ChainID)), nil
 	},
+	"eth_config":                forkConfig,
 	"web3_clientVersion":        func(*request) (any, error) { return "splitkey-devnet", nil },
 	"eth_blockNumber":           func(r *request) (any, error) { return quantity(r.view.head.number), nil },
 	"eth_maxPriorityFeePerGas":  suggestTip,

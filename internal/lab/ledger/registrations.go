@@ -17,8 +17,9 @@ const registrationQueue = 2
 
 // Calendar says in which slots blocks take requests from the registration contract. The zero value is for all.
 type Calendar struct {
-	Heze   duty.Slot // until then requests only wait
-	Closes duty.Slot // from then on they revert, and those that wait stay (EIP-8588). Zero is never
+	Heze   duty.Slot   // until then requests only wait
+	Closes duty.Slot   // from then on they revert, and those that wait stay (EIP-8588). Zero is never
+	Forks  []duty.Slot // of those that have a half in the execution layer, in order
 }
 
 func (c Calendar) isClosedIn(s duty.Slot) bool { return c.Closes != 0 && s >= c.Closes }

@@ -88,6 +88,8 @@ func (l *Ledger) answer(node uint32, r *request) object {
 	switch {
 	case err == nil:
 		return object{"result": result}
+	case errors.Is(err, errNoForks):
+		code = codeNoMethod
 	case errors.Is(err, errBadParams):
 		code = codeBadParams
 	case errors.Is(err, errReverted):

@@ -88,7 +88,7 @@ func TestTheRehearsalNamesEachCause(t *testing.T) {
 		"a wrong answer":            {gloas, answerWith("/aggregate_attestation", http.StatusOK, "{}"), 1, "", doctor.Failure, "an aggregate fails", ""},
 		"a route is missing":        {gloas, answerWith("/eth/v4/", http.StatusNotFound, ""), 1, "", doctor.Failure, "NODE lacks gloas", "fulu"},
 		"no date":                   {gloas, undated, 1, "", doctor.Healthy, "no node has a date for gloas", "fulu"},
-		"only the spare has a date": {gloas, undated, 2, "", doctor.Warning, "NODE has not scheduled gloas", "fulu gloas"},
+		"only the spare has a date": {gloas, undated, 2, "", doctor.Failure, "NODE has not scheduled gloas", "fulu"},
 		"a wrong recipient":         {gloas + ", preparation: true", nil, 1, "", doctor.Warning, "0xdead0000", "fulu gloas"},
 		"the same before Izar":      {izar + ", preparation: true", nil, 1, "", doctor.Failure, "which is no pool's", "heze"},
 		"a silent builder":          {gloas, nil, 1, "http://10.99.0.1:18550", doctor.Warning, "10.99.0.1:18550 cannot be reached", "fulu"},

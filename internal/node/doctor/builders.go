@@ -19,7 +19,7 @@ import (
 
 // poolTerms is what the folder's copies of the pools' logs say, once all that is scheduled has begun.
 type poolTerms struct {
-	ours         map[tbls.PublicKey]bool
+	ours, all    map[tbls.PublicKey]bool // validators
 	recipients   []duty.Address
 	builders     []string
 	usesBuilders bool
@@ -31,7 +31,7 @@ func (t poolTerms) pays(to duty.Address) bool {
 }
 
 func (e *exam) readTerms() poolTerms {
-	terms := poolTerms{ours: map[tbls.PublicKey]bool{}}
+	terms := poolTerms{ours: map[tbls.PublicKey]bool{}, all: map[tbls.PublicKey]bool{}}
 	add := func(builders duty.BuilderList) {
 		for _, b := range builders.Builders() {
 			if !slices.Contains(terms.builders, b.URL) {
@@ -48,6 +48,9 @@ func (e *exam) readTerms() poolTerms {
 		policies := []manifest.Policy{state.Policies[len(state.Policies)-1].Policy}
 		if to := policies[0].FeeRecipient; to != (duty.Address{}) {
 			terms.recipients = append(terms.recipients, to)
+		}
+		for v := range state.Validators() {
+			terms.all[v.PublicKey] = true
 		}
 		for v := range state.Concerning(e.record.Identity) {
 			terms.ours[v.PublicKey] = true

@@ -68,13 +68,14 @@ type Patient struct {
 // exam is one run of the checks.
 type exam struct {
 	Patient
-	record    manifest.OperatorRecord
-	live      *monitor.Overview // nil unless it answers
-	silence   error             // why it does not
-	pinned    keeper.TPM        // nil unless the vault has opened, and names one
-	nodeNames []string          // of all beacon nodes, in their order
-	check     string            // the name of the one under way
-	findings  []Finding
+	record        manifest.OperatorRecord
+	live          *monitor.Overview // nil unless it answers
+	silence       error             // why it does not
+	pinned        keeper.TPM        // nil unless the vault has opened, and names one
+	nodeNames     []string          // of all beacon nodes, in their order
+	hasBeaconNode bool              // one has passed its own check
+	check         string            // the name of the one under way
+	findings      []Finding
 }
 
 func (e *exam) note(v Verdict, fix, format string, args ...any) {
@@ -127,14 +128,17 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.folder()
 	e.check = "beacon node"
 	readings := e.beaconNodes(ctx)
+	e.hasBeaconNode = len(readings) > 0
 	e.check = "events"
 	e.events(ctx, readings)
 	e.check = "clock"
 	e.clock(readings)
 	e.check = "large blocks"
-	e.largeBlocks(ctx, readings)
+	takesLarge := e.largeBlocks(ctx, readings)
+	e.check = "routes"
+	hasRoutes := e.routes(ctx, readings)
 	e.check = "rehearsal"
-	e.rehearseDuties(ctx, readings)
+	e.rehearseDuties(ctx, readings, hasRoutes && takesLarge)
 	e.check = "execution node"
 	e.executionNodes(ctx)
 	e.check = "disk"

@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -21,7 +22,7 @@ type executionReading struct {
 	err         error
 }
 
-// executionNodes asks each node for all that an operator needs of it. Duties go on without one, so a fault is only a warning.
+// executionNodes asks each node for all that an operator needs of it. Duties go on without one, so its fault is only a warning.
 func (e *exam) executionNodes(ctx context.Context) {
 	consensus, err := beacon.NewWith(beacon.Seams{Sockets: e.Sockets, Monotonic: monotonic.Now}, e.Config.Beacon...)
 	if err != nil || e.record.ChainSpec().IsZero() {
@@ -41,7 +42,9 @@ func (e *exam) executionNodes(ctx context.Context) {
 		if reach := clock.Reach(r.final.Time); r.err == nil && reach+anchor.MostFinalityLag < clock.Epoch(r.head.Time) {
 			r.err = e.explainOldFinal(ctx, consensus, nodes[i], reach)
 		}
-		if r.err != nil {
+		if errors.Is(r.err, execution.ErrNoWitness) {
+			e.note(Failure, failCure, "no pool's log can be read, since %v", r.err)
+		} else if r.err != nil {
 			e.note(Warning, monitor.FixOf(logkeeper.CauseOf(r.err)), "%v", r.err)
 		} else {
 			e.note(Healthy, "", "%s has the contract, its head is in epoch %d, and it has finalised up to epoch %d",
@@ -74,7 +77,11 @@ func (e *exam) readExecution(ctx context.Context, consensus *beacon.Client, node
 		r.err = fmt.Errorf("execution node %s has had no block for %v", node.Name(), age.Round(time.Second))
 		return r
 	}
-	if r.err = tryProof(ctx, consensus, node, r.head, anchor.NewClock(spec)); r.err != nil {
+	r.err = node.TryProof(ctx, r.head, consensus.Witnesses(), anchor.NewClock(spec), timeout/4)
+	if isTold := errors.Is(r.err, execution.ErrNoWitness) && !e.hasBeaconNode; r.err != nil && !isTold {
+		return r
+	}
+	if _, r.err = node.LatestTip(ctx, anchor.Lane{}); r.err != nil {
 		return r
 	}
 	if r.err = node.ProbeEvents(ctx, r.head); r.err == nil {
@@ -83,18 +90,25 @@ func (e *exam) readExecution(ctx context.Context, consensus *beacon.Client, node
 	return r
 }
 
-// tryProof has a node prove a lane as the log keeper does. With no beacon node's word, of which their own check tells,
-// it takes the node's head.
-func tryProof(ctx context.Context, consensus *beacon.Client, node *execution.Client, at execution.Block, clock anchor.Clock) error {
-	hearing, cancel := context.WithTimeout(ctx, timeout/2)
+// executionHasFork reports whether the first execution node is known to have dated its half of a coming fork.
+// The beacon nodes' own execution clients need not be those that we can ask.
+func (e *exam) executionHasFork(ctx context.Context, by reading, fork duty.Fork) bool {
+	nodes, err := e.Config.ExecutionNodes(e.record.Network, by.client, e.Sockets)
+	if err != nil || fork.Name != duty.Gloas && fork.Name != duty.Heze {
+		return err == nil // the check of the execution nodes names an error
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	by, _, unheard := execution.Hear(hearing, consensus.Witnesses(), false, timeout/4)
-	var err error
-	if unheard == nil {
-		at, _, err = node.Vouched(ctx, at, by, clock)
+	defer nodes[0].Close()
+	clock := anchor.NewClock(e.record.ChainSpec())
+	has, err := nodes[0].ForksAt(ctx, clock.BlockTime(clock.FirstSlot(fork.Epoch)))
+	if err != nil {
+		e.note(Warning, forkCure, "%s: it is not known whether the execution node has its half of this fork: %v", fork.Name, err)
+		_, isPublic := e.record.Network.Known()
+		return !isPublic && errors.Is(err, execution.ErrForksUntold) // a private network dates both halves in its own genesis
 	}
-	if err == nil {
-		_, err = node.ProveTip(ctx, anchor.Lane{}, at)
+	if !has {
+		e.note(Failure, forkCure, "%s: execution node %s has not scheduled its half of this fork", fork.Name, nodes[0].Name())
 	}
-	return err
+	return has
 }

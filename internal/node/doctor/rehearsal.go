@@ -30,7 +30,8 @@ type rehearsed struct {
 	probes []beacon.Trial // of the next fork
 }
 
-func (e *exam) rehearseDuties(ctx context.Context, healthy []reading) {
+// rehearseDuties saves no pass unless all that we publish gets through.
+func (e *exam) rehearseDuties(ctx context.Context, healthy []reading, canPublish bool) {
 	if e.Quick {
 		return
 	}
@@ -49,7 +50,7 @@ func (e *exam) rehearseDuties(ctx context.Context, healthy []reading) {
 	nodes := make([]rehearsed, len(healthy))
 	fanout.Over(len(nodes), len(nodes), func(i int) {
 		nodes[i].reading = healthy[i]
-		nodes[i].Rehearsal = &beacon.Rehearsal{Client: healthy[i].client, Ours: terms.ours, IsStopped: e.stopped(), IsWanted: terms.pays}
+		nodes[i].Rehearsal = &beacon.Rehearsal{Client: healthy[i].client, Ours: terms.ours, OfPools: terms.all, IsStopped: e.stopped(), IsWanted: terms.pays}
 		if nodes[i].run(ctx, forks); len(forks) > 1 {
 			nodes[i].probes = nodes[i].Probe(ctx, forks[1])
 		}
@@ -59,7 +60,11 @@ func (e *exam) rehearseDuties(ctx context.Context, healthy []reading) {
 	}
 	var passed []duty.Fork
 	for i, fork := range forks {
-		if e.judgeFork(nodes, fork, i > 0) {
+		passes := e.judgeFork(nodes, fork, i > 0)
+		if i > 0 {
+			passes = e.executionHasFork(ctx, healthy[0], fork) && passes
+		}
+		if passes && canPublish {
 			passed = append(passed, fork)
 		}
 	}
@@ -114,15 +119,19 @@ func forksAhead(healthy []reading) []duty.Fork {
 }
 
 // judgeFork reports whether some node passes. The failures of the others are then only warnings.
+// A coming fork needs the first node, by whose dates the operator goes.
 func (e *exam) judgeFork(nodes []rehearsed, fork duty.Fork, isAhead bool) (passes bool) {
 	first := len(e.findings)
 	for _, n := range nodes {
 		before := len(e.findings)
 		isWhole := e.judgeTrials(n, fork, isAhead)
 		if isWhole && Failures(e.findings[before:]) == 0 {
-			passes = true
+			passes = passes || !isAhead || n.name == e.nodeNames[0]
 			e.notePass(n, fork, isAhead)
 		}
+	}
+	if isAhead && nodes[0].name != e.nodeNames[0] {
+		e.note(Warning, "Ask again once that node serves.", "%s: it is not known whether the first node, %s, has this fork", fork.Name, e.nodeNames[0])
 	}
 	for i := first; passes && i < len(e.findings); i++ {
 		if e.findings[i].Verdict == Failure {

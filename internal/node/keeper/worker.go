@@ -24,6 +24,8 @@ type Worker struct {
 	Link
 	// Stops gets a signal each time that the keeper is asked to stop, and Reloads for its SIGHUP.
 	Stops, Reloads chan struct{}
+	// Writes has the version in which this program writes each format, by the name that `version` prints.
+	Writes map[string]int
 
 	line    *line
 	program string
@@ -138,6 +140,9 @@ func (w *Worker) CheckSuccessor(ctx context.Context) error {
 	}
 	if !speaksOurProtocol.Match(output) {
 		return fmt.Errorf("%s cannot run under this keeper: stop the operator, and start it again", w.program)
+	}
+	if err := checkReads(string(output), w.Writes); err != nil {
+		return fmt.Errorf("%s is older than this worker, and %w: put the newer program back", w.program, err)
 	}
 	return nil
 }

@@ -67,7 +67,8 @@ func CheckDowntime(dir string) error {
 		return nil
 	}
 	return fmt.Errorf("this release signs nothing for a pool that has not migrated, and this folder shows no final migration of %s. "+
-		"Stay on v0.3.1 until the pool has run `pool migrate` with it. A pool that cannot migrate must stay on v0.3.1 for good. "+
+		"Stay on v0.3.1 until the pool has run `pool migrate` with it, and put that program back if you have replaced it. "+
+		"A pool that cannot migrate must stay on v0.3.1 for good. "+
 		"To upgrade all the same, or if this disk is from before the migration, give --accept-downtime", strings.Join(names, ", "))
 }
 

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"io"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -32,11 +33,17 @@ func newUnderstudy(dir string, config Config) *operator {
 }
 
 func (o *operator) rehearse(unlock Unlock) (Rehearsal, error) {
+	if err := cmp.Or(CheckDowntime(o.dir), checkNoLogIsOrphaned(o.dir)); err != nil {
+		return Rehearsal{}, err
+	}
 	password, err := o.prepare(unlock)
 	if err != nil {
 		return Rehearsal{}, err
 	}
 	if err := o.openShareDB(password); err != nil {
+		return Rehearsal{}, err
+	}
+	if err := o.checkNoShareStops(); err != nil {
 		return Rehearsal{}, err
 	}
 	if _, err := o.openStore(); err != nil { // a store that cannot write has no file to close

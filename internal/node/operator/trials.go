@@ -45,15 +45,15 @@ func (o *operator) tryChangedNodes(ctx context.Context, next, inForce Config) (b
 	if !sameBeacons {
 		beacons.Go(func() { notes, err = trial.tryNodes(ctx, next, inForce.Beacon) })
 	}
-	executionErr := trial.tryExecutionNodes(ctx, next)
+	executionErr := trial.tryLogNodes(ctx, next, sameBeacons)
 	beacons.Wait()
 	return !sameBeacons, notes, cmp.Or(err, executionErr)
 }
 
-// tryExecutionNodes refuses a new list in which no node has a recent head, while one of the present list has.
-func (t nodeTrial) tryExecutionNodes(ctx context.Context, next Config) error {
+// tryLogNodes refuses new lists with which the pools' logs would be read less well than with those in force.
+func (t nodeTrial) tryLogNodes(ctx context.Context, next Config, sameBeacons bool) error {
 	nodes, err := t.executionNodes(next)
-	if err != nil || t.hasExecutionNodes(nodes) {
+	if err != nil || sameBeacons && t.hasExecutionNodes(nodes) {
 		return err
 	}
 	// Unless we know a private chain's id, both lists get it from the new beacon nodes, since those in force may be dead.
@@ -61,15 +61,21 @@ func (t nodeTrial) tryExecutionNodes(ctx context.Context, next Config) error {
 	if err != nil {
 		return err
 	}
-	lists, errs := [][]*execution.Client{slices.Clone(t.logs.Nodes()), nodes}, make([]error, 2)
-	for _, list := range lists {
-		for i := range list {
-			list[i] = list[i].Anew(consensus, t.logs.Nodes())
-		}
+	if spec := t.pinned.confirmed(); !spec.IsZero() {
+		consensus.Require(t.record.Network, spec)
 	}
-	fanout.Over(len(errs), len(errs), func(i int) { errs[i] = t.findExecutionHead(ctx, lists[i]) })
-	if errs[0] == nil && errs[1] != nil {
-		return fmt.Errorf("%w: %w", errLosesExecution, errs[1])
+	anew := func(list []*execution.Client) (clients []*execution.Client) {
+		for _, node := range list {
+			clients = append(clients, node.Anew(consensus, t.logs.Nodes()))
+		}
+		return clients
+	}
+	var present logReach
+	var inForce sync.WaitGroup
+	inForce.Go(func() { present, _ = t.tryLogs(ctx, anew(t.logs.Nodes()), t.node) })
+	reach, err := t.tryLogs(ctx, anew(nodes), consensus)
+	if inForce.Wait(); reach < present {
+		return reach.refusal(err)
 	}
 	return nil
 }
@@ -79,23 +85,54 @@ func (o *operator) hasExecutionNodes(nodes []*execution.Client) bool {
 	return slices.EqualFunc(o.logs.Nodes(), nodes, (*execution.Client).IsSameAs)
 }
 
-var errLosesExecution = errors.New("no execution node of the new list can serve, so keep the present one in execution")
+// logReach is how far some nodes get with the reading of a log.
+type logReach int
 
-// findExecutionHead fails unless one execution node has a head of this epoch or the last.
-func (t nodeTrial) findExecutionHead(ctx context.Context, nodes []*execution.Client) error {
-	errs, clock := make([]error, len(nodes)), anchor.NewClock(t.pinned.confirmed())
+const (
+	noHead logReach = iota // of this epoch or the last
+	noProof
+	noWitness
+	proved
+)
+
+func (r logReach) refusal(err error) error {
+	if r == noWitness {
+		return fmt.Errorf("no beacon node of the new list serves the proof of a pool's log, so keep the present one in beacon: %w", err)
+	}
+	return fmt.Errorf("no execution node of the new list can serve, so keep the present one in execution: %w", err)
+}
+
+// tryLogs returns how far the best of some execution nodes gets, and why none gets further.
+func (t nodeTrial) tryLogs(ctx context.Context, nodes []*execution.Client, consensus *beacon.Client) (logReach, error) {
+	reaches, errs := make([]logReach, len(nodes)), make([]error, len(nodes))
 	fanout.Over(len(errs), len(errs), func(i int) {
 		defer nodes[i].Close()
-		var head execution.Block
-		head, errs[i] = nodes[i].Head(ctx)
-		if errs[i] == nil && !t.isRecent(clock.Epoch(head.Time)) {
-			errs[i] = fmt.Errorf("execution node %s has had no block since epoch %d", nodes[i].Name(), clock.Epoch(head.Time))
-		}
+		reaches[i], errs[i] = t.tryLog(ctx, nodes[i], consensus)
 	})
-	if slices.Contains(errs, nil) {
-		return nil
+	return slices.Max(append(reaches, noHead)), errors.Join(errs...)
+}
+
+func (t nodeTrial) tryLog(ctx context.Context, node *execution.Client, consensus *beacon.Client) (logReach, error) {
+	head, err := node.Head(ctx)
+	if err != nil {
+		return noHead, err
 	}
-	return errors.Join(errs...)
+	spec := t.pinned.confirmed()
+	if spec.IsZero() {
+		return proved, nil // there is nothing yet to hold the node against
+	}
+	clock := anchor.NewClock(spec)
+	if !t.isRecent(clock.Epoch(head.Time)) {
+		return noHead, fmt.Errorf("execution node %s has had no block since epoch %d", node.Name(), clock.Epoch(head.Time))
+	}
+	switch err := node.TryProof(ctx, head, consensus.Witnesses(), clock, trialTimeout/3); {
+	case err == nil:
+		return proved, nil
+	case errors.Is(err, execution.ErrNoWitness):
+		return noWitness, err
+	default:
+		return noProof, err
+	}
 }
 
 func (t nodeTrial) isRecent(epoch duty.Epoch) bool {

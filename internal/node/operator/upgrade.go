@@ -22,19 +22,13 @@ var ErrVaultUnchecked = errors.New("no password file is at hand")
 // CheckUpgrade is checkRestart from outside, for a worker of another program: that one judges by its own rules.
 // It takes the next worker's configuration, and the running one's status and addresses. It changes nothing.
 func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock, running monitor.Status, held []string) error {
-	if err := CheckDowntime(dir); err != nil {
-		return err
-	}
 	o := newUnderstudy(dir, config)
 	defer o.log.Close()
 	found, err := o.rehearse(unlock)
 	if err != nil && !errors.Is(err, ErrVaultUnchecked) {
 		return err
 	}
-	if err := cmp.Or(checkFolder(dir), checkNoLogIsOrphaned(dir), config.TryPorts(o.seams.Sockets, dir, held...)); err != nil {
-		return err
-	}
-	if err := o.checkNoShareStops(); err != nil {
+	if err := cmp.Or(checkFolder(dir), config.TryPorts(o.seams.Sockets, dir, held...)); err != nil {
 		return err
 	}
 	if found.LostDefinitions > running.LostDefinitions { // a worker that counts them checks them too, and v0.3.1 does neither
@@ -51,7 +45,7 @@ func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock,
 	}
 	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
 	defer cancel()
-	var noHead error
+	reach, unread := proved, error(nil)
 	var execution sync.WaitGroup
 	isFollowed := func(h logkeeper.Health) bool {
 		return h.Problem == "" && h.HeadEpoch != nil && trial.isRecent(*h.HeadEpoch)
@@ -61,11 +55,11 @@ func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock,
 		return err
 	}
 	if slices.ContainsFunc(running.Logs, isFollowed) {
-		execution.Go(func() { noHead = trial.findExecutionHead(ctx, nodes) })
+		execution.Go(func() { reach, unread = trial.tryLogs(ctx, nodes, o.node) })
 	}
 	_, err = trial.tryNodes(ctx, config, trial.knownBeacons())
-	if execution.Wait(); err == nil && noHead != nil {
-		return fmt.Errorf("%w: %w", errLosesExecution, noHead)
+	if execution.Wait(); err == nil && reach < proved {
+		return reach.refusal(unread)
 	}
 	return err
 }
