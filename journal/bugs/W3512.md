@@ -12,6 +12,6 @@
 
 **Cost.** An operator whose execution node refuses `eth_config` does not pass a coming fork.
 
-**What remains.** On a private network, a node that says it has no such method gets a warning, and still passes.
+**What remains.** On a private network, a node that says it has no such method gets a warning, and still passes. So does a node that answers 404 on a coming fork's ways to publish, since no real client was asked whether it has those before the fork.
 
 **Tests.** `TestTheDoctorKnowsWhatAForkNeedsOfEachNode` and `TestABlockOfThePoolShowsNoNodesDefault`. One case of `TestTheRehearsalNamesEachCause` pinned the fallback's pass, and now wants a failure.

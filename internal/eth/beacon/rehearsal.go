@@ -33,6 +33,8 @@ const (
 var (
 	// ErrNoRoute says that a node does not know a request at all.
 	ErrNoRoute = errors.New("the node has no such route")
+	// ErrNoRouteYet is that for a coming fork's way to publish. Nothing says that a node has those before the fork.
+	ErrNoRouteYet = errors.New("the node does not know it yet")
 	// ErrNotTried says that a request could not be made.
 	ErrNotTried = errors.New("not tried")
 
@@ -331,6 +333,8 @@ func (r *Rehearsal) Probe(ctx context.Context, fork duty.Fork) (trials []Trial) 
 			switch refused, answered := errors.AsType[*refusal](err); {
 			case !answered:
 				return err
+			case refused.status == http.StatusNotFound && probe.what == probe.path:
+				return n.failed(probe.request, ErrNoRouteYet)
 			case slices.Contains([]int{http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}, refused.status):
 				return n.failed(probe.request, ErrNoRoute)
 			case slices.Contains(proxyStatuses, refused.status):

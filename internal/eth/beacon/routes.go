@@ -57,26 +57,18 @@ func (n *node) probe(ctx context.Context, r request) error {
 	return err
 }
 
-// ProbeLargeBlock sends zeros of LargeBlockSize to where payloads are published under some forks, since a proxy may limit
-// each path by itself. Whether a node has the route of a later fork than the first is for Rehearsal.Probe to say.
-func (c *Client) ProbeLargeBlock(ctx context.Context, forks ...duty.Fork) error {
-	r := request{fork: forks[0].Name, contentType: contentSSZ, body: make([]byte, LargeBlockSize)}
-	for i, fork := range forks {
-		path := blocksPath
-		if fork.Rules().SeparatePayload {
-			path = envelopesPath
-		}
-		if path == r.path {
-			continue
-		}
-		r.path = path
-		for _, n := range c.nodes() {
-			if err := n.probe(ctx, r); err != nil && (i == 0 || !refusedWith(err, http.StatusNotFound)) {
-				return err
-			}
-		}
+// ProbeLargeBlock sends zeros of LargeBlockSize to where a fork's payloads are published, since a proxy may limit each path
+// by itself. A node may lack the route of a fork that is yet to come.
+func (c *Client) ProbeLargeBlock(ctx context.Context, fork duty.Fork, isAhead bool) error {
+	n, r := c.nodes()[0], request{path: blocksPath, fork: fork.Name, contentType: contentSSZ, body: []byte{0}}
+	if fork.Rules().SeparatePayload {
+		r.path = envelopesPath
 	}
-	return nil
+	if isAhead && refusedWith(n.probe(ctx, r), http.StatusNotFound) {
+		return n.failed(r, ErrNoRouteYet)
+	}
+	r.body = make([]byte, LargeBlockSize)
+	return n.probe(ctx, r)
 }
 
 // postsUnder returns the paths to which an operator posts under a fork, but for those of the rehearsal.

@@ -118,7 +118,8 @@ func (m *member) followWorker(p *process, start, last int) {
 			continue
 		}
 		log, _ := os.ReadFile(logPath)
-		restarts := int64(bytes.Count(log, []byte(operator.RestartLine)) + bytes.Count(log, []byte(operator.OvertakenLine)))
+		restarts := int64(bytes.Count(log, []byte(operator.RestartLine)) + bytes.Count(log, []byte(operator.OvertakenLine)) +
+			bytes.Count(log, []byte(operator.StuckLine)))
 		if m.restarts.Swap(restarts) < restarts {
 			m.host.check(m.startWorker(p, m.syncedCopy()))
 			go m.followWorker(p, start, pid)

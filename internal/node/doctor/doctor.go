@@ -134,11 +134,11 @@ func (p Patient) Examine(ctx context.Context) []Finding {
 	e.check = "clock"
 	e.clock(readings)
 	e.check = "large blocks"
-	takesLarge := e.largeBlocks(ctx, readings)
+	shut := e.largeBlocks(ctx, readings)
 	e.check = "routes"
 	hasRoutes := e.routes(ctx, readings)
 	e.check = "rehearsal"
-	e.rehearseDuties(ctx, readings, hasRoutes && takesLarge)
+	e.rehearseDuties(ctx, readings, func(f duty.Fork) bool { return hasRoutes && !slices.Contains(shut, f) })
 	e.check = "execution node"
 	e.executionNodes(ctx)
 	e.check = "disk"

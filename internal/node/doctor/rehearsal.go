@@ -31,7 +31,7 @@ type rehearsed struct {
 }
 
 // rehearseDuties saves no pass unless all that we publish gets through.
-func (e *exam) rehearseDuties(ctx context.Context, healthy []reading, canPublish bool) {
+func (e *exam) rehearseDuties(ctx context.Context, healthy []reading, canPublish func(duty.Fork) bool) {
 	if e.Quick {
 		return
 	}
@@ -64,7 +64,7 @@ func (e *exam) rehearseDuties(ctx context.Context, healthy []reading, canPublish
 		if i > 0 {
 			passes = e.executionHasFork(ctx, healthy[0], fork) && passes
 		}
-		if passes && canPublish {
+		if passes && canPublish(fork) {
 			passed = append(passed, fork)
 		}
 	}
@@ -152,6 +152,8 @@ func (e *exam) judgeTrials(n rehearsed, fork duty.Fork, isAhead bool) (isWhole b
 		for _, t := range n.probes {
 			if errors.Is(t.Err, beacon.ErrNoRoute) {
 				lacking = append(lacking, t.What)
+			} else if errors.Is(t.Err, beacon.ErrNoRouteYet) {
+				e.note(Warning, forkCure, "%s: %v", fork.Name, t.Err)
 			} else if t.Err != nil {
 				e.note(Failure, failCure, "%s: the request for %s fails: %v", fork.Name, t.What, t.Err)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/fanout"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
 // This file tries the ways by which we publish. Nothing else would show a proxy's limits before a duty is lost.
@@ -21,22 +22,41 @@ func askEach(healthy []reading, ask func(reading) error) ([]error, Verdict) {
 	return errs, Failure
 }
 
-// largeBlocks reports whether the way to some node takes a payload with many blobs, under this fork and the next.
-func (e *exam) largeBlocks(ctx context.Context, healthy []reading) bool {
-	errs, verdict := askEach(healthy, func(r reading) error { return r.client.ProbeLargeBlock(ctx, forksAhead(healthy)...) })
+// largeBlocks returns the forks, of this and the next, under which the way to no node takes a payload with many blobs.
+func (e *exam) largeBlocks(ctx context.Context, healthy []reading) (shut []duty.Fork) {
+	if len(healthy) == 0 {
+		return nil
+	}
+	forks, isOpen := forksAhead(healthy), false
+	for i, fork := range forks {
+		if i == 0 || fork.Rules().SeparatePayload != forks[0].Rules().SeparatePayload {
+			isOpen = e.largeBlocksUnder(ctx, healthy, fork, i > 0)
+		}
+		if !isOpen {
+			shut = append(shut, fork)
+		}
+	}
+	return shut
+}
+
+func (e *exam) largeBlocksUnder(ctx context.Context, healthy []reading, fork duty.Fork, isAhead bool) (isOpen bool) {
+	errs, verdict := askEach(healthy, func(r reading) error { return r.client.ProbeLargeBlock(ctx, fork, isAhead) })
 	const fix, size = "Before your next proposal, " + beacon.LargeRequestsCure + ".", beacon.LargeBlockSize >> 20
 	for i, r := range healthy {
 		switch {
+		case errors.Is(errs[i], beacon.ErrNoRouteYet): // the rehearsal warns of it
+			isOpen = true
 		case errors.Is(errs[i], beacon.ErrTooLarge):
 			e.note(verdict, fix, "%s refuses a large block of %d MiB, with %v", r.name, size, errs[i])
 		case errs[i] != nil:
 			e.note(Warning, "See that the link is fast enough, or else "+beacon.LargeRequestsCure+".",
 				"a large block of %d MiB did not get through: %v", size, errs[i])
 		default:
-			e.note(Healthy, "", "%s takes requests of %d MiB", r.name, size)
+			isOpen = true
+			e.note(Healthy, "", "%s takes requests of %d MiB under %s", r.name, size, fork.Name)
 		}
 	}
-	return verdict != Failure
+	return isOpen
 }
 
 // routes reports whether some node can be reached by each route that the rehearsal does not take.

@@ -42,10 +42,21 @@ func sharesIn(contents *sharedb.Contents) []shortID {
 // A person may vouch for such a share, because the store has seen all that was done with it.
 func (d *Driver) noteNewShares() {
 	var added []shareID
-	for key, held := range d.folder.ShareDB.Contents().Validators.Shares {
-		id := shareID{key, held.Generation}
-		if _, known := slices.BinarySearch(d.knownShares, id.short()); held.Share != nil && !known {
+	add := func(id shareID) {
+		if _, known := slices.BinarySearch(d.knownShares, id.short()); !known {
 			added = append(added, id)
+		}
+	}
+	contents := d.folder.ShareDB.Contents()
+	for key, held := range contents.Validators.Shares {
+		if held.Share != nil {
+			add(shareID{key, held.Generation})
+		}
+	}
+	for _, p := range contents.Pending { // after a start, it would count as old
+		// A note covers each later generation too, and anybody's pool can deal us a first share of a key.
+		if v, isHeld := contents.Validators.Find(p.PublicKey); !isHeld || v.Newest().Generation < p.Generation {
+			add(shareID{p.PublicKey, p.Generation})
 		}
 	}
 	if len(added) == 0 {
@@ -55,7 +66,7 @@ func (d *Driver) noteNewShares() {
 	slices.SortFunc(added, func(a, b shareID) int {
 		return cmp.Or(bytes.Compare(a.key[:], b.key[:]), cmp.Compare(a.generation, b.generation))
 	})
-	for _, id := range added {
+	for _, id := range slices.Compact(added) {
 		d.knownShares = append(d.knownShares, id.short())
 		d.folder.Store.NoteNewShare(id.key, id.generation)
 	}

@@ -29,6 +29,7 @@ type Stamps struct {
 	link    *Link         // nil with no keeper
 	chip    *chip         // nil with no TPM
 	alarmAt time.Duration // belongs to the caller of Expect
+	stuck   atomic.Bool
 
 	mu       sync.Mutex // never held while we wait
 	stamp    stamp      // its digest is of all the plans that the disk may have
@@ -103,8 +104,13 @@ func (s *Stamps) Stamp(digest slashing.PlanDigest, standsStill bool) error {
 	if s.chip == nil {
 		return nil
 	}
-	return s.chip.beforePlans(standsStill)
+	err := s.chip.beforePlans(standsStill)
+	s.stuck.Store(err != nil)
+	return err
 }
+
+// IsStuck reports whether the TPM has failed after plans were staged. The store then takes no write until it answers.
+func (s *Stamps) IsStuck() bool { return s.stuck.Load() }
 
 // MayPlan implements slashing.Stamper. A TPM that misses a plan would prove a disk that lacks it.
 func (s *Stamps) MayPlan() bool {

@@ -326,7 +326,7 @@ func TestNoPlanIsWrittenWhereTheTPMIsOutOfReach(t *testing.T) {
 
 		m.tpm.fault = errors.New("it hangs")
 		time.Sleep(time.Minute)
-		if staged, err := m.stages(0, 65, 3), m.guard.Commit(); !staged || err == nil {
+		if staged, err := m.stages(0, 65, 3), m.guard.Commit(); !staged || err == nil || !m.IsStuck() {
 			t.Fatalf("a plan that the TPM has missed: staged %v, %v", staged, err)
 		}
 		m.tpm = &fakeTPM{contents: m.tpm.contents}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
 	"github.com/splitkey/splitkey/internal/base/vault"
@@ -21,6 +22,7 @@ import (
 const (
 	RestartLine   = "a restart was asked for"
 	OvertakenLine = "a copy of this operator has used its TPM, so the worker starts anew"
+	StuckLine     = "the TPM has failed, so the worker starts anew without the plans that it could not stamp"
 )
 
 // Restart implements monitor.Operator. It begins an ordinary stop, after which Run returns keeper.ErrRestart.
@@ -35,15 +37,29 @@ func (o *operator) Restart(ctx context.Context) error {
 	return nil
 }
 
-// restartIfOvertaken ends a worker that can write no more plans. An ordinary stop would wait for just those.
-func (o *operator) restartIfOvertaken(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-o.stamps.Overtaken():
-		o.restarting.Store(true)
-		o.log.Info(OvertakenLine)
-		o.platform.Post(o.platform.stop)
+// restartIfUnstamped ends a worker that can write no more plans. An ordinary stop would wait for just those.
+// A new one stages no plan while the TPM is away, and so can sign blocks, and under its fellows' plans.
+func (o *operator) restartIfUnstamped(ctx context.Context) {
+	looks := time.NewTicker(o.config.pace())
+	defer looks.Stop()
+	line := ""
+	for wasStuck := false; line == ""; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-o.stamps.Overtaken():
+			line = OvertakenLine
+		case <-looks.C:
+			isStuck := o.stamps.IsStuck() && o.controls.Parent != nil
+			if wasStuck && isStuck {
+				line = StuckLine
+			}
+			wasStuck = isStuck
+		}
 	}
+	o.restarting.Store(true)
+	o.log.Info(line)
+	o.platform.Post(o.platform.stop)
 }
 
 // checkRestart returns why the next worker would not start, or would not sign.
