@@ -130,7 +130,7 @@ func TestTheDoctorKnowsWhatAForkNeedsOfEachNode(t *testing.T) {
 				n.RunTo(1.5)
 				defer n.Operator(1).Nodes[0].Use(c.fault)()
 				found := fmt.Sprint(objections(n.Operator(1).Rehearse("")))
-				if _, passed := rehearse(n, 1, ""); !strings.Contains(found, c.says) || passed != c.passes {
+				if _, passed := rehearse(n, ""); !strings.Contains(found, c.says) || passed != c.passes {
 					n.T.Errorf("the pool sees %q, want %q; and want %q in %s", passed, c.passes, c.says, found)
 				}
 			})

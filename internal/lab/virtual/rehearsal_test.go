@@ -18,15 +18,15 @@ import (
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
-// rehearse returns the findings of an operator's rehearsal, and the forks that the pool then sees it pass.
-func rehearse(n *virtual.Network, id uint32, builders duty.BuilderList) (findings []doctor.Finding, passed string) {
-	findings = slices.DeleteFunc(n.Operator(id).Rehearse(builders), func(f doctor.Finding) bool {
+// rehearse returns the findings of operator 1's rehearsal, and the forks that the pool then sees it pass.
+func rehearse(n *virtual.Network, builders duty.BuilderList) (findings []doctor.Finding, passed string) {
+	findings = slices.DeleteFunc(n.Operator(1).Rehearse(builders), func(f doctor.Finding) bool {
 		return !slices.Contains([]string{"rehearsal", "fee recipient", "builders", "beacon node"}, f.Check)
 	})
 	pool, node := n.Pool.Onlooker()
 	defer func() { _ = pool.Close() }()
 	for _, o := range must(watch.Look(n.T.Context(), must(watch.ReadRoster(n.T.Context(), pool)), node, time.Second)).Operators {
-		if uint32(o.ID) == id {
+		if o.ID == 1 {
 			passed = strings.Join(o.Rehearsed, " ")
 		}
 	}
@@ -46,7 +46,7 @@ aggregation: true, sync_committee: 2, blobs: 1, payload_committee: 1, block_ms: 
 				n.Operator(4).Kill()
 				for i, want := range []string{"fulu gloas", "gloas heze"} {
 					n.RunTo(float64(1 + 10*i))
-					findings, passed := rehearse(n, 1, "")
+					findings, passed := rehearse(n, "")
 					if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict != doctor.Healthy }) || passed != want {
 						n.T.Errorf("the pool sees %q, want %q: %v", passed, want, findings)
 					}
@@ -109,7 +109,7 @@ func TestTheRehearsalNamesEachCause(t *testing.T) {
 					defer node.Use(c.fault)()
 				}
 				named := strings.NewReplacer("NODE", strings.TrimPrefix(node.URL, "http://")).Replace
-				findings, passed := rehearse(n, 1, duty.BuilderList(named(c.builder)))
+				findings, passed := rehearse(n, duty.BuilderList(named(c.builder)))
 				says := func(f doctor.Finding) bool { return f.Verdict == c.verdict && strings.Contains(f.Found, named(c.says)) }
 				if !slices.ContainsFunc(findings, says) || passed != c.passes {
 					n.T.Errorf("the pool sees %q, want %q; and want %q in %v", passed, c.passes, c.says, findings)
@@ -152,7 +152,7 @@ func TestARunningOperatorsOwnSlotIsNeverRehearsed(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{Scenario: "{slots: 12, proposal_share: 1}"}, func(n *virtual.Network) {
 		n.RunTo(1.5)
-		if findings, passed := rehearse(n, 1, ""); passed != "" || !strings.Contains(fmt.Sprint(findings), "a block was not tried") {
+		if findings, passed := rehearse(n, ""); passed != "" || !strings.Contains(fmt.Sprint(findings), "a block was not tried") {
 			n.T.Errorf("the pool sees %q: %v", passed, findings)
 		}
 		n.Operator(1).Stop() // its node still knows whom to pay for our validators
