@@ -1,4 +1,4 @@
-# Add this to compose.yaml to use the nodes of an eth-docker stack on the same machine, which needs no change.
+# Add this to compose.yaml to use the nodes of an eth-docker stack on the same machine. docs/operator.md has its settings.
 # They are then at http://consensus:5052 and http://execution:8545. docs/operator.md has the steps, under "Install".
 services:
   operator:

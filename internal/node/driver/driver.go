@@ -96,8 +96,9 @@ type Driver struct {
 	limit   engine.LimitAnswer // the engine's last answer
 	queues
 
-	running    atomic.Bool // once it is set, chain, guard and duties may be read anywhere
-	unheard    atomic.Bool // as the clock last said
+	running    atomic.Bool  // once it is set, chain, guard and duties may be read anywhere
+	unheard    atomic.Bool  // as the clock last said
+	behind     atomic.Int64 // likewise: how far ours is behind the nodes'
 	badSlots   atomic.Uint64
 	inService  atomic.Pointer[cluster.Cluster]
 	stopping   atomic.Pointer[string] // what an ordinary stop waits for
@@ -124,7 +125,9 @@ func (d *Driver) Cleared(v *cluster.Validator) bool { return d.running.Load() &&
 // step gives the engine one event, and carries out what it asks for.
 func (d *Driver) step(event engine.Event) {
 	now := d.platform.Now()
-	for _, action := range d.machine.Step(now, event) {
+	actions := d.machine.Step(now, event)
+	d.behind.Store(int64(max(-d.clock.Lead(), 0)))
+	for _, action := range actions {
 		d.perform(action)
 	}
 	d.keepContact()

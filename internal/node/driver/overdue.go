@@ -29,5 +29,9 @@ func (d *Driver) HasTime(frame []byte) bool {
 
 func (d *Driver) overdue(frame []byte) bool {
 	id, hasPartials := wire.InstanceOfPartials(frame)
-	return hasPartials && !d.platform.Wall().Before(d.chain.DueAt(duty.Duty{Kind: id.Kind, Slot: id.Slot}))
+	return hasPartials && !d.latest().Before(d.chain.DueAt(duty.Duty{Kind: id.Kind, Slot: id.Slot}))
 }
+
+// latest returns the time by our clock, or by the nodes' if ours is behind all of theirs. No signature leaves after its
+// deadline by that. It may be called anywhere.
+func (d *Driver) latest() time.Time { return d.platform.Wall().Add(time.Duration(d.behind.Load())) }
