@@ -8,7 +8,7 @@
 
 **Cause.** Beside an overdue switch, a start with no proof never passes the start check ([M185](M185.md)). The first form ended the wait only after somebody's handover.
 
-**Fix.** The wait also ends when, for three slots, the member has not passed its start check, or over f others do not sign.
+**Fix.** A member that has failed its start check for three slots waits no longer. Its handover then ends the others' wait, if they are too few.
 
 **Cost.** A member that reboots during such a wait hands over alone. It could not have signed for the former committee anyway.
 

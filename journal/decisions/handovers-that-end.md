@@ -7,7 +7,7 @@
 **The rule.**
 
 1. f + 1 handovers of this epoch stand for the successors' proofs.
-2. A member waits for the leanXMSS key only while the former committee signs, and the newcomer is not retired. A member counts as not signing if it has handed over, has no link, or has failed the validator's last attestation.
+2. A member waits for the leanXMSS key only while the former committee signs, and the newcomer is not retired. One that cannot pass its start check goes first. A member counts as not signing if it has handed over, has no link, or has failed the validator's last attestation. With no handover among those, that must last into the second epoch after.
 3. A leaver cannot check the newcomer's coin keys, so it never goes first on a proof.
 4. A newcomer does without a retired member's word.
 
@@ -20,11 +20,11 @@
 | Never count a leaver's handover | A leaver on v0.4.0 hands over alone beside a dead member, and the two others wait for ever |
 | Count only links | The faulty member keeps its link, and signs nothing |
 | Follow any one handover | One liar makes all hand over to a newcomer that it has starved |
-| End the wait only after somebody's handover | [C3404](../bugs/C3404.md) |
+| A member waits though it cannot pass its start check | [C3404](../bugs/C3404.md) |
 
 So a leaver's handover is no evidence that the newcomer is ready, and alone it ends no wait. But it does count as a member that has stopped.
 
-**Wrong guesses.** The first model had no restarts, and passed a rule that the drawn test broke at once. We also meant to waive the coin keys when a member that stays is retired. It is simpler, and leaves three that can sign, if the newcomer stops waiting for that member.
+**Wrong guesses.** The first model had no restarts, and passed a rule that the drawn test broke at once. The second form believed three slots of silence. By reading, one late vote beside a dead member would then have ended a wait for a table that was hours away. The third counted silence only beside a handover, and the model broke it: a leaver that has restarted, and cannot call the newcomer, can neither sign nor hand over. We also meant to waive the coin keys when a member that stays is retired. It is simpler, and leaves three that can sign, if the newcomer stops waiting for that member.
 
 **Not chosen.** A time limit on the wait: a table can take hours on a slow link. To let f + 1 handovers stand for the 2f final words too: a handover does not sign the record, and with calls over the links the words do come.
 New frames for words, proofs and handovers: a tunnel serves every question, the newcomer's included, and v0.4.0 answers it.

@@ -12,7 +12,8 @@
 //   - 2f+1 successors have proved their shares in this epoch, to it or to f+1 members that have handed over. If the next
 //     switch is final too, their shares may be lost, and any answer will do. A stop needs none.
 //   - The validator's leanXMSS key, if it has one, can follow: see package reseating. That wait ends once the member
-//     cannot pass its start check, or over f others have handed over, have no link, or have failed the last attestation.
+//     cannot pass its start check. It also ends if over f others have handed over, have no link, or have failed the last
+//     attestation: at once if one has handed over, and otherwise in the second epoch after.
 //   - Its clock's epoch has begun by its beacon nodes' clocks too, and its node has justified the watermark's source. Package recovery allows the limit.
 //   - Before its first handover it stores its signing limit and its successor, for good. The limit never rises.
 //     It does not store one so late in an epoch that the other members could not follow it.

@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -100,36 +101,44 @@ func (a *Agent) checkIzarKey(c *sharedb.Contents, s *openSwitch, now duty.Epoch)
 		return nil
 	}
 	lack := a.CheckIzarKey(s.pool, s.GenerationName)
-	if lack == nil {
+	if lack == nil || a.isShutOut(c, s) {
 		return nil
 	}
-	cannotSign, weCannot := a.stoppedMembers(c, s, now)
-	if cannotSign <= s.former.F() && !weCannot {
-		s.stalledAt = time.Time{}
+	if a.stoppedMembers(c, s, now) <= s.former.F() {
+		s.signedIn = now
 		return lack
 	}
-	if s.stalledAt.IsZero() {
-		s.stalledAt = time.Now()
-	}
-	// A member that has just started has no links yet, and has not passed its start check.
-	const slotsToSettle = 3
-	if cannotSign > s.former.F() && len(s.round.handovers) > 0 || time.Since(s.stalledAt) >= slotsToSettle*a.Host.Chain().SlotLength {
+	// One failed attestation may be chance, but a handover is for good.
+	if s.signedIn = cmp.Or(s.signedIn, now); len(s.round.handovers) > 0 || now >= s.signedIn+2 {
 		return nil
 	}
 	return lack
 }
 
-// stoppedMembers counts the other former members that do not sign in the generation which a switch ends, and reports
-// whether we are such a one. After a start with no proof, an overdue switch keeps us from the start check for good.
-func (a *Agent) stoppedMembers(c *sharedb.Contents, s *openSwitch, now duty.Epoch) (others int, self bool) {
+// isShutOut reports whether we have long failed the start check of the generation that a switch ends. After a start with no
+// proof, an overdue switch has that effect for good.
+func (a *Agent) isShutOut(c *sharedb.Contents, s *openSwitch) bool {
+	const slotsToPass = 3
+	if v := c.Validators.Get(s.key); !v.Indexed || a.Uncleared == nil || !slices.Contains(a.Uncleared(), v.Index) {
+		s.unclearedAt = time.Time{}
+		return false
+	}
+	if s.unclearedAt.IsZero() {
+		s.unclearedAt = time.Now()
+	}
+	return time.Since(s.unclearedAt) >= slotsToPass*a.Host.Chain().SlotLength
+}
+
+// stoppedMembers counts the other former members that do not sign in the generation which a switch ends.
+func (a *Agent) stoppedMembers(c *sharedb.Contents, s *openSwitch, now duty.Epoch) (stopped int) {
 	local, unlinked, v := c.LocalIDs(), a.Host.Unlinked(), c.Validators.Get(s.key)
 	for _, member := range s.former {
 		peer := local[member.Identity]
 		if s.round.has(member.ID) || slices.Contains(unlinked, peer) || v.Indexed && a.Missed != nil && a.Missed(peer, v.Index, now) {
-			others++
+			stopped++
 		}
 	}
-	return others, v.Indexed && a.Uncleared != nil && slices.Contains(a.Uncleared(), v.Index)
+	return stopped
 }
 
 // hasBegun reports whether the generation that a switch ends has begun. Until then, the one before it may still sign.

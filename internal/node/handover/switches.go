@@ -54,7 +54,9 @@ type openSwitch struct {
 	agreed   map[cluster.OperatorID]bool // the other former members that have given the switch's word
 	round    round
 
-	stalledAt time.Time // since when a wait for the leanXMSS key has been of no use, or zero
+	// These are of the generation that it ends, while we wait for the leanXMSS key.
+	unclearedAt time.Time  // since when it has awaited our start check, or zero
+	signedIn    duty.Epoch // the last epoch in which enough members seemed to sign, or our first look
 
 	// from is the epoch in which the generation begins, once 2f+1 handovers or a certificate have shown that.
 	from      duty.Epoch

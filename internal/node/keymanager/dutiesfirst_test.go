@@ -96,6 +96,28 @@ func TestALateMemberFollowsTheOthersThroughTheLastSlotsAttestations(t *testing.T
 	})
 }
 
+// Operators 1 and 3 have stored their limits in vain. In the next epoch's last slot, 3 finds one handover, which does not
+// stand for the proofs. Operator 2 comes a moment later still.
+func TestTwoLateMembersFollowOneThroughTheLastSlotsAttestations(t *testing.T) {
+	inWorld(t, func(p *pool) {
+		_, next := p.beginMany()
+		p.op[2].setDeaf(true)
+		p.op[4].setDeaf(true)
+		time.Sleep(time.Until(p.startOf(next[0].first).Add(-p.chain.SlotLength)))
+		p.op[3].setDeaf(true)
+		p.restart(3) // which ends its calls
+		time.Sleep(time.Until(p.startOf(next[0].first + 1).Add(-p.chain.SlotLength)))
+		for _, m := range []*member{p.op[3], p.op[2]} {
+			m.setDeaf(false)
+			m.restore(m.disk.Durable())
+			p.ticks(0.1)
+		}
+		for _, d := range next {
+			p.expectCertified(d, d.first+1, 2)
+		}
+	})
+}
+
 func TestARehearsalThatOutlastsItsEpochIsNoRefusal(t *testing.T) {
 	inWorld(t, func(p *pool) {
 		old := p.create(1, 2, 3, 4)
