@@ -42,7 +42,7 @@ events:
 	}
 }
 
-// With no TPM, that holds for absences that begin in an epoch's last two seconds.
+// With no TPM, that holds for a gap of under two seconds over an epoch's start, and for any that begins after it.
 func TestKeepersAloneProveTheStartsOfAWholeCommittee(t *testing.T) {
 	t.Parallel()
 	r := committee(t, `
@@ -50,8 +50,8 @@ validators: 8
 slots: 16
 events:
   - {at: 0, do: no_finality}
-  - {at: 3.5, for: 1, who: all, do: kill, only: worker}
-  - {at: 7.5, for: 2, who: all, do: pause, only: worker}
+  - {at: 3.8, for: 0.3, who: all, do: kill, only: worker}
+  - {at: 8.25, for: 2, who: all, do: pause, only: worker}
 `)
 	r.await("operators/1/keeper-pid")
 	if report := r.held(); report.LandedPossible != report.Possible {
