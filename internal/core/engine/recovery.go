@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/splitkey/splitkey/internal/core/slashing"
+	"github.com/splitkey/splitkey/internal/core/wire"
 )
 
 // This file carries out the orders of package recovery.
@@ -22,7 +23,9 @@ func (e *Engine) obeyRecovery() {
 		e.step.Do(SavePlans{orders.SavePlans})
 	}
 	for _, out := range orders.Send {
-		e.step.Send(out.To, out.Frame)
+		if _, isNew := out.Frame.(*wire.LastVote); !isNew || e.Knows(out.To, wire.TagLastVote) {
+			e.step.Send(out.To, out.Frame)
+		}
 	}
 	if orders.Started && e.slot != nil {
 		e.settle(e.Chain.Start(e.slot.number + 1)) // while we still know what was done

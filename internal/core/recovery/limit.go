@@ -72,7 +72,7 @@ func (m *Machine) lowestLimit(v *cluster.Validator) duty.Watermark {
 	limit := duty.Watermark{Source: m.lowestSourceAtStart(v), Target: nextEpoch, Slot: m.Chain.FirstSlot(nextEpoch)}
 	lowest, known := m.Guard.LowestSource(v)
 	if known {
-		limit.Source = lowest.Source
+		limit.Source = m.overShownVotes(v, lowest.Source, lowest.ByPlan)
 	}
 	// The latest epoch's plan may not have set the lowest source yet, and we may still sign under that plan.
 	plan, planned := m.Guard.Plan(v, m.since.epoch)

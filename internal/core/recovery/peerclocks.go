@@ -157,10 +157,14 @@ func (m *Machine) placeBy(peer cluster.OperatorID) {
 }
 
 // sourceByPeers raises a lowest source that dates from before the epoch in which the peers' clocks put our start.
-// An earlier image may have signed in that epoch, with any source before it.
+// An earlier image may have signed in that epoch, with any source before it. A vouch says that none has, so only
+// the signatures that the peers show raise its source.
 func (m *Machine) sourceByPeers(v *cluster.Validator, lowest slashing.LowestSource) duty.Epoch {
 	s := &m.since
-	if max(s.startEpoch, lowest.SetIn) >= s.epoch || s.vouch != nil {
+	if m.isVouchedFor(v) {
+		return m.overShownVotes(v, lowest.Source, lowest.ByPlan)
+	}
+	if max(s.startEpoch, lowest.SetIn) >= s.epoch {
 		return lowest.Source
 	}
 	first, known := m.Guard.FirstOpen(v)

@@ -53,6 +53,7 @@ import (
 //     sightings. A sighting is the signer's place, and either 0 and a signature (64), or n for the frame's nth signature.
 //     No committee comes twice. Each vote stands for a frame 25 or 27. But a mark may have no proof, and at most its
 //     sender's sighting, if a quorum has sighted the value.
+//   - 29, a last vote, only to a peer that has announced it: a subject; an attestation as a blob; its whole signature as a blob.
 //   - 32, whether a slot has just begun, only to a peer that has announced it: the slot; a token.
 //   - 33, the answer yes to that: as 32.
 //   - 34, request for proposals, only to a peer that has announced it: none.
@@ -180,6 +181,8 @@ func blank(tag byte) Frame {
 		return new(ConfirmationRequest)
 	case tagConfirmations:
 		return new(Confirmations)
+	case TagLastVote:
+		return new(LastVote)
 	case tagPiece:
 		return new(Piece)
 	case tagReceipt:

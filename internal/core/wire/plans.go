@@ -6,7 +6,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// PlanFrame is a *ReportRequest, *Reports, *ConfirmationRequest or *Confirmations.
+// PlanFrame is a *ReportRequest, *Reports, *ConfirmationRequest, *Confirmations or *LastVote.
 // Package recovery sends and takes these frames, and has their rules.
 type PlanFrame interface {
 	Frame
@@ -17,6 +17,7 @@ func (*ReportRequest) isPlanFrame()       {}
 func (*Reports) isPlanFrame()             {}
 func (*ConfirmationRequest) isPlanFrame() {}
 func (*Confirmations) isPlanFrame()       {}
+func (*LastVote) isPlanFrame()            {}
 
 // ReportRequest asks for a plan report on each validator that the sender and the receiver both serve.
 type ReportRequest struct{}
@@ -41,6 +42,24 @@ type ConfirmationRequest struct{ Plans []ValidatorPlan }
 
 // Confirmations answers a ConfirmationRequest. The sender follows these plans, and is bound to their sources.
 type Confirmations struct{ Plans []ValidatorPlan }
+
+// TagLastVote is the tag of a LastVote. A peer must have announced it.
+const TagLastVote byte = 29
+
+// LastVote goes before Reports. It is a whole signature that the sender has collected, with the highest source of any in its pool.
+type LastVote struct {
+	Subject
+	Vote      duty.Message // an attestation
+	Signature []byte       // by the scheme of the vote's fork
+}
+
+func (*LastVote) tag() byte { return TagLastVote }
+
+func (f *LastVote) code(c *coder) {
+	f.Subject.code(c)
+	codeMessage(c, duty.KindAttestation, &f.Vote)
+	c.blob(&f.Signature)
+}
 
 // ValidatorPlan is one validator's plan.
 type ValidatorPlan struct {

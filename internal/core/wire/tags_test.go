@@ -30,6 +30,7 @@ var pins = map[byte]string{
 	26: "ddac2c1794bd22c9",
 	27: "6f7db778cbe4021a",
 	28: "83c570fa594b84ca",
+	29: "069cc3ded143d0b1",
 	32: "7abde4b639344ee8",
 	33: "e5fb4457feb7f76d",
 	34: "ce15b25869f79c6b",
@@ -71,6 +72,7 @@ func pinned() []wire.Frame {
 		&wire.LeafPartials{Instance: instance(duty.KindAttestation), Message: attestation, Partials: []wire.LeafPartial{
 			{Validator: 5, Leaf: 6, Root: duty.Root{7}, Randomizer: [20]byte{8}, Share: []byte{9}},
 		}},
+		&wire.LastVote{Subject: subject, Vote: attestation, Signature: []byte{9}},
 		&wire.SlotQuestion{Slot: 70, Token: 1 << 40},
 		&wire.SlotAnswer{Slot: 70, Token: 1 << 40},
 		&wire.ProposalsRequest{},
