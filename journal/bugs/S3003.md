@@ -11,4 +11,6 @@
 | hears a peer and a node, as two members at one site with a node do | the death or partition of the others | Not run: a contact with 2f members would cover a site of up to 2f. Each even partition over an epoch's start would then cost that epoch. A site of 2f + 1 signs by itself, and looks like a committee with f dead members |
 | hears its whole committee, and no node | `faults/back-long-before-the-beacon` | Run: 17 of 25 |
 
+A member whose own clocks are all over a second ahead is heard in an epoch, and plans it, before a copy's clock has reached it. A tester (a model) showed that with 3.5 s, while the two seconds' credit still added to it: clocks-ahead-outlast-a-failover. To hold and plan an epoch only once the peers' clocks have reached it was not built.
+
 **Test.** `TestFailoversThatTheOriginalsCannotNotice` has the first three, and is marked. The second is the control `quickFailover` of `model/absence`.

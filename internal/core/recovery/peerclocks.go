@@ -13,13 +13,9 @@ import (
 // may have planned an epoch, signed in a slot or used a leaf that this process takes for its own. So the other members'
 // clocks must bear the start out. model/peerclocks searches the rule.
 
-const (
-	// freeLead is how far a peer's clock may be ahead of the true time, and cost us no slot.
-	freeLead = time.Second
-	// stampGrace is how long after a peer's first frame its stamps stand in for its clock. Frames that have waited for
-	// the link come first, and would bear out a start by clocks that are as far behind.
-	stampGrace = 250 * time.Millisecond
-)
+// stampGrace is how long after a peer's first frame its stamps stand in for its clock. Frames that have waited for
+// the link come first, and would bear out a start by clocks that are as far behind.
+const stampGrace = 250 * time.Millisecond
 
 // peerClocks is what the peers have said of their wall clocks. It outlives a start, as the monotonic clock does.
 type peerClocks struct {
@@ -146,7 +142,7 @@ func (m *Machine) openFrom(first duty.Slot) {
 // Any other may be the right one, and places the start as our wall clock would.
 func (m *Machine) placeBy(peer cluster.OperatorID) {
 	first := m.since.firstOpen
-	if theirs, _ := m.Clock.peerAtStart(peer); theirs.After(m.since.placedBy.Add(freeLead - LargestSkew)) {
+	if theirs, _ := m.Clock.peerAtStart(peer); theirs.After(m.since.placedBy) {
 		if slot, afterGenesis := m.Chain.SlotAt(theirs.Add(2 * LargestSkew)); afterGenesis {
 			first = max(first, slot+1)
 		}
@@ -167,8 +163,8 @@ func (m *Machine) sourceByPeers(v *cluster.Validator, lowest slashing.LowestSour
 	if max(s.startEpoch, lowest.SetIn) >= s.epoch {
 		return lowest.Source
 	}
-	first, known := m.Guard.FirstOpen(v)
-	if epoch := min(m.Chain.EpochOf(max(first, 1)-1), s.epoch); known && epoch > max(s.startEpoch, lowest.SetIn) {
+	epoch, known := m.Guard.StartEpochByPeers(v.Operators)
+	if epoch = min(epoch, s.epoch); known && epoch > max(s.startEpoch, lowest.SetIn) {
 		return max(lowest.Source, epoch-1)
 	}
 	return lowest.Source
@@ -183,7 +179,44 @@ func (m *Machine) heedPeerClocks() {
 	for _, peer := range peers.news {
 		m.placeBy(peer)
 	}
+	m.weighStart()
 	if peers.news = nil; m.since.awaitsPeerClocks {
 		m.review()
 	}
+}
+
+// weighStart finds the start epoch by the peers' clocks, for what the whole process does: its stamp, and its views.
+// A proven start does not ask the peers about the start that its stamp is from, so none is stamped before they have placed it.
+func (m *Machine) weighStart() {
+	s := &m.since
+	if !s.placed || s.isWeighed && s.epochByPeers == s.startEpoch {
+		return
+	}
+	var epochs []duty.Epoch
+	if !m.Clock.peers.awaited || len(m.cluster.Committees()) == 0 {
+		epochs = append(epochs, s.startEpoch)
+	}
+	for _, c := range m.cluster.Committees() {
+		if epoch, known := m.Guard.StartEpochByPeers(c.Members); known {
+			epochs = append(epochs, max(epoch, s.startEpoch))
+		}
+	}
+	if len(epochs) == 0 {
+		return
+	}
+	if s.isWeighed = true; slices.Min(epochs) != s.epochByPeers {
+		s.epochByPeers = slices.Min(epochs)
+		clear(s.views) // they show no handover after the epoch that they are for
+		m.Guard.ForgetViews()
+		m.review()
+	}
+}
+
+// stampedDoubt returns the doubt epoch for the stamp, once there is one.
+func (m *Machine) stampedDoubt() (_ duty.Epoch, known bool) {
+	s := &m.since
+	if s.provenBy != "" {
+		return s.doubt, true
+	}
+	return s.epochByPeers, s.isWeighed
 }

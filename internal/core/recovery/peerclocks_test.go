@@ -101,11 +101,14 @@ func TestAFoundPlanAndABlockWaitFor2fPeersClocks(t *testing.T) {
 	o.allowsBlock(57, nil)
 }
 
-func TestAPeerThatIsASecondAheadCostsNoSlot(t *testing.T) {
+// Healthy clocks are a second apart at most.
+func TestAPeerThatIsASecondAheadOfUsCostsNoSlot(t *testing.T) {
 	for into := midSlot; into < decimalChain.SlotLength; into += 50 * ms {
 		o := restartedAt(t, into)
+		o.wallAhead = -recovery.LargestSkew
+		o.start(o.image())
 		o.hearsClock(2, 0)
-		o.hearsClock(3, time.Second)
+		o.hearsClock(3, recovery.LargestSkew)
 		o.run(2 * time.Second)
 		o.allowsBlock(o.State().StartSlot+1, nil)
 	}
@@ -147,4 +150,57 @@ func TestAnOldDiskWhoseClocksAreAllBehindSurroundsNoVote(t *testing.T) {
 	o.refuses(65, 3)
 	expect(t, "the lowest source that it reports", o.report().Reports[0].LowestSource, 4)
 	o.plans(65, 4)
+}
+
+// restartedBehind returns a member that has started again with all its clocks behind. It has heard no peer's.
+func restartedBehind(t *testing.T, s duty.Slot, into, behind time.Duration) *operator {
+	o := owner(t, 47)
+	o.runTo(s, into)
+	o.wallAhead, o.nodes[0].ahead, o.awaitsPeers = -behind, -behind, true
+	o.start(o.image())
+	o.run(2 * time.Second)
+	return o
+}
+
+func TestNoSlotThatHadBegunIsLeftToAStartWhoseClocksAreBehind(t *testing.T) {
+	for behind := time.Duration(0); behind < 3*time.Second; behind += 100 * ms {
+		o := restartedBehind(t, 55, 50*ms, behind)
+		o.hearsClock(2, -behind)
+		o.hearsClock(3, 0)
+		if o.Guard.Allows(o.validator(0), 55, duty.Header{Slot: 55}) == nil {
+			t.Errorf("%v behind, it may sign a block in the slot of its start", behind)
+		}
+	}
+}
+
+// By its own clocks the member starts in epoch 4. An earlier image may have planned, signed and handed over in epoch 5.
+func TestAStartThatThePeersPutInALaterEpochIsTakenForOneInThat(t *testing.T) {
+	o := restartedBehind(t, 50, 2*time.Second, 5*time.Second)
+	o.expectStart(49)
+	expect(t, "it may stamp", o.State().MayStamp, false)
+	expect(t, "it reports", o.report() != nil, false)
+
+	o.hearsClock(2, -5*time.Second)
+	o.hearsClock(3, 0)
+	expect(t, "it may stamp", o.State().MayStamp, true)
+	expect(t, "the doubt epoch", o.State().DoubtEpoch, 5)
+	expect(t, "it reports", o.report() != nil, true)
+	expect(t, "the epoch of its views", o.viewed.Epoch, 5)
+	o.Guard.ForgetViews()
+	for epoch, want := range []bool{false, true} {
+		first := duty.Slot(50 + 10*epoch)
+		o.runTo(first+1, midSlot)
+		o.sees(first+5, 4)
+		o.hearsPlan(first+5, 4, 2, 3, 4)
+		expect(t, fmt.Sprint("past it by the plans of epoch ", 5+epoch), o.Guard.Cleared(o.validator(0)), want)
+	}
+}
+
+func TestOnePeerCannotRaiseTheDoubtEpoch(t *testing.T) {
+	o := restartedBehind(t, 45, midSlot, 0)
+	o.hearsClock(2, time.Hour)
+	o.hearsClock(3, 0)
+	o.hearsClock(4, 0)
+	expect(t, "the doubt epoch", o.State().DoubtEpoch, 4)
+	expect(t, "past the start check", o.Guard.Cleared(o.validator(0)), true)
 }

@@ -33,12 +33,12 @@ func (g *Guard) LeaveFrom(peer cluster.OperatorID, s duty.Slot) (more bool) {
 	return !heard || s < before
 }
 
-// FirstOpen returns the first slot that lies after our start by our own clocks and by those of 2f other members.
-func (g *Guard) FirstOpen(v *cluster.Validator) (_ duty.Slot, known bool) {
+// StartEpochByPeers returns the epoch of our start, by our own clocks and by those of 2f of a committee's other members.
+func (g *Guard) StartEpochByPeers(members []cluster.OperatorID) (_ duty.Epoch, known bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	first := g.firstOpenFor(v.Operators)
-	return first, first != closed
+	first := g.firstOpenFor(members)
+	return g.chain.EpochOf(max(first, 1) - 1), first != closed
 }
 
 func (g *Guard) firstOpenFor(members []cluster.OperatorID) duty.Slot {

@@ -14,8 +14,8 @@ import (
 const firstBehindSeed = 15_000_000_000
 
 // behindWindow is how long before its launch a slot may have begun, in which such a member still signs.
-// It is what a peer may be ahead for nothing, and the longest that its word is on the way.
-const behindWindow = time.Second + 300*time.Millisecond
+// It is what a peer's clock may be behind, and the longest that its word is on the way.
+const behindWindow = 500*time.Millisecond + 300*time.Millisecond
 
 // writeBehind has a member vote or propose, and then restores it to a moment at which it had planned and not yet signed.
 func (a *scriptWriter) writeBehind(set []uint32) {

@@ -271,9 +271,13 @@ var viewedFaults = []viewedFault{
 	},
 	{
 		name: "nothing gets out", keys: event("at: 1, for: 9, who: {ids: [1]}, do: isolate, direction: out"), at: 4.8,
-		concerns: "!unheard", says: "operator-2, operator-3, operator-4",
+		concerns: "!unheard !fenced duty_missed", says: "operator-2, operator-3, operator-4", // it plans no epoch that begins meanwhile
 	},
-	{name: "nothing got out for a while", keys: event("at: 1, for: 3, who: {ids: [1]}, do: isolate, direction: out"), at: 4.8},
+	{
+		name: "something gets out again", keys: event("at: 1, for: 3, who: {ids: [1]}, do: isolate, direction: out"), at: 4.8,
+		concerns: "!starting",
+	},
+	{name: "nothing got out for a while", keys: event("at: 1, for: 3, who: {ids: [1]}, do: isolate, direction: out"), at: 5.8},
 	{name: "one peer down", harm: kill(4), concerns: "brink peers_failing", says: "operator-4 is not linked"},
 	{name: "two peers down", harm: kill(3, 4), concerns: "!validators_stopped duty_missed peers_failing"},
 	{

@@ -30,6 +30,7 @@ type Stamps interface {
 type stamping struct {
 	asked, answered, placed uint64
 	agreed, borneOut        uint64
+	doubt                   duty.Epoch
 	signs, edges            uint64
 }
 
@@ -47,8 +48,8 @@ func (d *Driver) keepStamps(state *engine.State, now, due time.Duration) {
 	} else if s.asked == s.answered {
 		d.askForProof()
 	}
-	if state.Placed && s.placed != start {
-		s.placed = start
+	if state.MayStamp && (s.placed != start || s.doubt != state.DoubtEpoch) {
+		s.placed, s.doubt = start, state.DoubtEpoch
 		stamps.Place(state.DoubtEpoch)
 	}
 	if state.Placed && !state.ClockWrong && !d.clock.Unheard() {

@@ -98,7 +98,7 @@ func (r *review) awaitingPlanFix() string {
 	case r.Uncleared > 0:
 		return r.startCheckFix()
 	case r.AwaitsPeerClocks:
-		return "Fewer than 2f other members are linked, and have clocks that are not ahead of ours. Mend the links, " +
+		return "Fewer than 2f other members are linked, hear us, and have clocks that are not ahead of ours. Mend the links, " +
 			"and check the time service here and at the beacon nodes: all of our clocks may be behind."
 	case r.NodeSourceLags:
 		return "More than f other members name a later source than our beacon node does. " +
