@@ -16,6 +16,8 @@ const (
 	graceSlots = 2
 	// hailPause spaces the hails that have no answer yet.
 	hailPause = 250 * time.Millisecond
+	// overduePause is shorter, since the contact will be a start, and a later start can cost a further slot.
+	overduePause = 100 * time.Millisecond
 )
 
 // contact is whether anybody hears the process. It takes a peer's answer, and a beacon node: our own, or that peer's.
@@ -71,8 +73,15 @@ func (c *Clock) TakeHail() (due, widely bool) {
 		return false, false
 	}
 	widely = k.hailed
-	k.hailed, k.nextHail = true, c.now.Mono+hailPause
+	k.hailed, k.nextHail = true, c.now.Mono+k.pause()
 	return true, widely
+}
+
+func (d *debt) pause() time.Duration {
+	if d.overdue {
+		return overduePause
+	}
+	return hailPause
 }
 
 // HearAnswer takes a peer's answer to the hail of a moment. The next Look acts on it.
@@ -144,7 +153,7 @@ func (c *Clock) untilHail() time.Duration {
 	case !k.owed:
 		return never
 	case !k.hailed || k.nextHail <= c.now.Mono: // our caller is about to hail
-		return hailPause
+		return k.pause()
 	default:
 		return k.nextHail - c.now.Mono
 	}

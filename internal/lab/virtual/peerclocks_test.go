@@ -29,7 +29,8 @@ func TestAMemberWhoseClocksAreAllBehindPlansNoEpochThatItsPeersHadReached(t *tes
 		for slot, awaits := range []bool{true, true, false} {
 			n.RunTo(float64(11 + 4*slot))
 			n.RunFor(time.Second)
-			if s := o.Status(); !s.Placed || s.AwaitsPeerClocks != awaits || s.Fenced > 0 != awaits {
+			// Its node shows no block, so it has no view for the epoch in which its peers put its start, and stays fenced.
+			if s := o.Status(); !s.Placed || s.AwaitsPeerClocks != awaits || s.Fenced == 0 || s.Uncleared == 0 {
 				n.T.Errorf("in slot %.0f its status is %+v", n.Now(), s.State.State)
 			}
 		}

@@ -277,7 +277,7 @@ var viewedFaults = []viewedFault{
 		name: "something gets out again", keys: event("at: 1, for: 3, who: {ids: [1]}, do: isolate, direction: out"), at: 4.8,
 		concerns: "!starting",
 	},
-	{name: "nothing got out for a while", keys: event("at: 1, for: 3, who: {ids: [1]}, do: isolate, direction: out"), at: 5.8},
+	{name: "nothing got out for a while", keys: event("at: 1, for: 3, who: {ids: [1]}, do: isolate, direction: out"), at: 5.8, concerns: "duty_missed"},
 	{name: "one peer down", harm: kill(4), concerns: "brink peers_failing", says: "operator-4 is not linked"},
 	{name: "two peers down", harm: kill(3, 4), concerns: "!validators_stopped duty_missed peers_failing"},
 	{
