@@ -1,6 +1,6 @@
 # W1865: a fallback that was not upgraded hid a fork from the pool
 
-**Status.** Fixed, at the second try. Found by an outside tester. Case: old-fallback-hides-the-fork.
+**Status.** Open, and narrowed three times. Found by an outside tester. Case: old-fallback-hides-the-fork.
 
 **How it showed.** The first node was upgraded, and 100 ms away. The fallback was near, and old. `pool create` and a job wrote deposits after Izar, and `pool stop` stopped a registered target.
 
@@ -21,6 +21,10 @@
 | An earlier order gets neither its key nor its deposit unless a node rules Izar out | `pool resume` takes "could not find out" for "no fork" |
 
 If every node that answers is old, it still decides for three slots after the fork, or while other old nodes give it blocks. No answer of such a node tells it from one on a chain with no fork.
+
+**The third fix.** Members sign no deposit once their own nodes are under Izar, whatever the pool's say: `TestMembersSignNoDepositUnderAForkThatThePoolsNodesLack`.
+
+**What is left.** A pool whose answering nodes are all old does not know a fork's date, so it writes a deposit that comes too late: `TestNoDepositIsWrittenJustBeforeAForkThatThePoolsNodesLack`, marked. It also misses a registration that was sent after Heze, and so stops that target unless the folder has its file. The fix to try is to ask the members for their forks, and go by f + 1 of a committee.
 
 **Cost.** Any node that hangs costs a command up to three seconds. A lying fallback can name a fork, and so have a command refuse. After four empty slots at an epoch's start, a deposit, a stop or an exit must be tried again.
 

@@ -26,7 +26,7 @@ func exitCommand(o *poolOptions) *cobra.Command {
 		Short: "Have the members sign voluntary exits, and send them or save them",
 		Long: `End validators for good. The guardian mandates the exits, and a threshold of each committee signs them.
 That takes no record and no gas. If our execution node fails, --all exits those that this folder knows, and then fails.
-It fails too if a stop is unfinished.
+It fails too if a stop is unfinished, or a validator has come meanwhile. So does "pool apply" of its draft.
 With no --guardian or --draft, a key from "pool delegate" orders them instead. That does take a record, and waits for finality.
 It sends no exit of a validator on which other stake counts: a target for Izar, or one with a consolidation or top-up pending.
 If that cannot be read, it sends none of a validator that compounds or has a leanXMSS key. --regardless overrules both.
@@ -50,10 +50,8 @@ In JSON, an exit's state is unknown if a beacon node may have taken it, and a ke
 		}
 		o.mayBeBehind = len(*keys) > 0
 		return o.withPool(cmd, func(ctx context.Context, p openPool) error {
-			if len(*keys) == 0 {
-				return options.noteInDraft(p.exitAll(ctx, options), true)
-			}
-			return options.noteInDraft(p.exit(ctx, *keys, options, nil), false)
+			options.all = len(*keys) == 0
+			return options.noteInDraft(p.exit(ctx, *keys, options, nil), options.all)
 		})
 	}
 	return cmd
@@ -97,6 +95,7 @@ type exitOptions struct {
 	firstIndex uint64
 	yes        bool
 	regardless bool
+	all        bool // the command or its draft is for all of the pool's validators
 	send       bool // `pool apply` sends the exits, whatever their draft says
 }
 
@@ -149,6 +148,50 @@ func sayExitsLimit(cmd *cobra.Command, mandates []mandate.Mandate) {
 func (p openPool) exit(ctx context.Context, keys []tbls.PublicKey, options *exitOptions, mandates []mandate.Mandate) error {
 	result := new(exitsResult)
 	defer cli.Return(p.cmd, result) // in the place of any that report returns
+	err := p.exitListed(ctx, keys, options, mandates, result)
+	_, drafted := errors.AsType[*coordinator.UnsignedError](err)
+	if !options.all || err != nil && !drafted {
+		return err
+	}
+	// This comes second, since the exits may be needed in a hurry.
+	others := p.CheckNoOthersSign(ctx)
+	if others == nil && !drafted {
+		others = p.checkNoneIsLeftOut(ctx, options, result)
+	}
+	switch {
+	case others == nil:
+		return err
+	case drafted:
+		p.cmd.PrintErrf("WARNING: The draft may leave validators out: %s.\n", cli.Printable(others.Error()))
+		return err
+	}
+	return fmt.Errorf("OTHER VALIDATORS MAY BE STILL ACTIVE, so let no operator shut down: %w", others)
+}
+
+// checkNoneIsLeftOut holds the result of an exit of all against the log as it is now. A validator may have been made since
+// the list or the draft was, or a reorg may have dropped its stop.
+func (p openPool) checkNoneIsLeftOut(ctx context.Context, options *exitOptions, result *exitsResult) error {
+	keys, err := p.ExitableKeys(ctx)
+	isListed := map[tbls.PublicKey]bool{}
+	for _, entry := range result.Exits {
+		isListed[entry.PublicKey] = true
+	}
+	if keys = slices.DeleteFunc(keys, func(key tbls.PublicKey) bool { return isListed[key] }); err != nil || len(keys) == 0 {
+		return err
+	}
+	left, err := p.wantedExits(ctx, keys, options, result)
+	if err == nil && options.files.named() {
+		again := *options
+		again.files.extends = true // it only asks what is saved
+		left, err = p.dropSavedExits(ctx, left, &again, result)
+	}
+	if result.Exits = append(result.Exits, left...); err != nil || len(left) == 0 {
+		return err
+	}
+	return fmt.Errorf("this leaves out %s, such as %v: run `splitkey pool exit --all` again", cli.Counted(len(left), "validator"), left[0].PublicKey)
+}
+
+func (p openPool) exitListed(ctx context.Context, keys []tbls.PublicKey, options *exitOptions, mandates []mandate.Mandate, result *exitsResult) error {
 	wanted, err := p.wantedExits(ctx, keys, options, result)
 	if err == nil && options.files.named() {
 		wanted, err = p.dropSavedExits(ctx, wanted, options, result)
@@ -221,8 +264,7 @@ func (p openPool) exitWanted(
 func (p openPool) wantedExits(
 	ctx context.Context, keys []tbls.PublicKey, options *exitOptions, result *exitsResult,
 ) (wanted []exitEntry, err error) {
-	all := len(keys) == 0
-	if all {
+	if len(keys) == 0 {
 		if keys, err = p.ExitableKeys(ctx); err != nil {
 			return nil, err
 		}
@@ -247,7 +289,7 @@ func (p openPool) wantedExits(
 			entry.Index = new(duty.ValidatorIndex(options.firstIndex) + duty.ValidatorIndex(i))
 		case state.Status.Leaving():
 			entry.State = exitLeaving
-		case !known && all && options.files.folder != "": // a growing pool always has some deposits in the queue
+		case !known && options.all && options.files.folder != "": // a growing pool always has some deposits in the queue
 			entry.State = exitPending
 		}
 		seen[key] = true
@@ -282,24 +324,6 @@ func (p openPool) signExits(
 		return p.SignExits(ctx, keys)
 	}
 	return p.SignMandatedExits(ctx, keys, mandates)
-}
-
-// exitAll exits what it can before it looks for more, since it may be needed in a hurry.
-func (p openPool) exitAll(ctx context.Context, options *exitOptions) error {
-	err := p.exit(ctx, nil, options, nil)
-	_, drafted := errors.AsType[*coordinator.UnsignedError](err)
-	if err != nil && !drafted {
-		return err
-	}
-	others := p.CheckNoOthersSign(ctx)
-	switch {
-	case others == nil:
-		return err
-	case drafted:
-		p.cmd.PrintErrf("WARNING: The draft may leave validators out: %s.\n", cli.Printable(others.Error()))
-		return err
-	}
-	return fmt.Errorf("OTHER VALIDATORS MAY BE STILL ACTIVE, so let no operator shut down: %w", others)
 }
 
 func confirmExits(cmd *cobra.Command, which string) error {

@@ -76,7 +76,8 @@ func (o *poolOptions) applyExits(cmd *cobra.Command, file *mandatefile.File, opt
 	if err := options.check(cmd, keys); err != nil {
 		return err
 	}
-	o.mayBeBehind = true
+	options.all = file.Exits != nil && file.Exits.All
+	o.mayBeBehind = !options.all
 	return o.withPool(cmd, func(ctx context.Context, p openPool) error {
 		return p.exit(ctx, keys, options, file.Mandates)
 	})

@@ -65,6 +65,8 @@ func TestAValidatorThatAnotherFolderHasFundedIsNoTarget(t *testing.T) {
 		t.runEpochs(3)
 		t.expect(row{line: "izar plan --cap 32", want: []string{"targets.#=3"}}, "")
 		t.expect(row{line: "top-up NEWKEY --amount 2017 GUARDIAN", code: cli.Failed}, "2048 ETH at most")
+		t.expect(row{line: "top-up KEY1 NEWKEY --amount 2 GUARDIAN"}, "")
+		t.expect(row{line: "top-up KEY2 NEWKEY --amount 2 GUARDIAN", code: cli.Conflict}, "already")
 		must(0, os.RemoveAll(filepath.Join(t.Pool.Dir, "deposits"))) // as if a copy had written them
 		t.expect(row{line: "izar plan --cap 32", code: cli.Failed, want: []string{"targets.#=2"}}, "a delegated key has ordered")
 		t.expect(row{line: "izar create --all GUARDIAN", code: cli.Failed}, "may be a thief's")

@@ -13,6 +13,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/logcopy"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
@@ -147,7 +148,7 @@ func withCode(err error) error {
 		return cli.Behind.Wrap(err)
 	case errors.Is(err, coordinator.ErrOtherBatch), errors.Is(err, coordinator.ErrGivenUp), errors.Is(err, planner.ErrPlanWaits),
 		errors.Is(err, report.ErrConflict),
-		errors.Is(err, requests.ErrWrittenBefore):
+		errors.Is(err, requests.ErrWrittenBefore), errors.Is(err, deposits.ErrInOtherFile):
 		return cli.Conflict.Wrap(err)
 	}
 	return err

@@ -84,11 +84,16 @@ func (c *Client) Require(network duty.Network, spec duty.ChainSpec) {
 
 // ReadClaims returns what the nodes say of their chain, for a person to confirm. It fails if two nodes differ,
 // or if none answers.
-func (c *Client) ReadClaims(ctx context.Context) (Claim, error) {
+func (c *Client) ReadClaims(ctx context.Context) (Claim, error) { return c.readClaims(ctx, time.Hour) }
+
+// readClaims gives the other nodes a grace after the first answer.
+func (c *Client) readClaims(ctx context.Context, grace time.Duration) (Claim, error) {
 	nodes := c.nodes()
 	claims := make([]Claim, len(nodes))
-	errs := make([]error, len(nodes))
-	fanout.Over(len(nodes), len(nodes), func(i int) { claims[i], errs[i] = nodes[i].readClaim(ctx) })
+	errs := fanout.Briefly(ctx, len(nodes), grace, func(ctx context.Context, i int) (err error) {
+		claims[i], err = nodes[i].readClaim(ctx)
+		return err
+	}, nil)
 	first := slices.Index(errs, nil)
 	if first < 0 {
 		return Claim{}, errors.Join(errs...)
@@ -104,7 +109,7 @@ func (c *Client) ReadClaims(ctx context.Context) (Claim, error) {
 
 // TakeNodesWord is Require with whatever the nodes claim. It is only for a caller that signs nothing.
 func (c *Client) TakeNodesWord(ctx context.Context) error {
-	claim, err := c.ReadClaims(ctx)
+	claim, err := c.readClaims(ctx, time.Second) // each node must show the same again before it is used
 	if err == nil {
 		c.Require(claim.Network, claim.Spec)
 	}

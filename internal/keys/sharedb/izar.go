@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/vrf"
+	"github.com/splitkey/splitkey/internal/base/xmss"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/izarkey"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
@@ -109,6 +110,27 @@ func (c *Contents) IzarKeys() map[ValidatorID]*izarkey.Holding {
 		}
 	}
 	return keys
+}
+
+// SharingsBeside returns the BLS sharings that the validator of a leanXMSS key has or is about to get, and of which we have
+// a share. It leaves out the generations that those have replaced.
+func (c *Contents) SharingsBeside(key xmss.PublicKey) (sharings []manifest.Digest) {
+	for id, h := range c.IzarKeys() {
+		if h.Certificate.Key != key {
+			continue
+		}
+		for _, v := range c.Validators.Scan {
+			if newest := v.Newest(); v.Izar != nil && IDOf(&newest.Sharing) == id && newest.Share != nil {
+				sharings = append(sharings, newest.Digest())
+			}
+		}
+		for digest, p := range c.Pending {
+			if IDOf(&p.Sharing) == id {
+				sharings = append(sharings, digest)
+			}
+		}
+	}
+	return sharings
 }
 
 // IzarKeyOf returns our part of the leanXMSS key of a validator in a pool's log, or nil.

@@ -46,6 +46,29 @@ func TestAnIzarKeyCountsAsBackedUpOnlyWithThreeBackupsOfIt(t *testing.T) {
 	})
 }
 
+func TestABackupFromBeforeAResharingDoesNotCountForAnIzarKey(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, beforeIzar(30, 64), func(n *virtual.Network) {
+		backUpAndExpect := func(ids []uint32, want ...cluster.OperatorID) {
+			for _, id := range ids {
+				must(operator.BackUp(n.Operator(id).Dir, filepath.Join(n.T.TempDir(), "backup"), passwordOf(n.Operator(id))))
+			}
+			if got := must(readStakes(n)).Forecast(0).Validators[0].Unbacked; !slices.Equal(got, want) {
+				n.T.Errorf("after the backups of %v, %v lack one, want %v", ids, got, want)
+			}
+		}
+		n.RunTo(1)
+		n.Pool.Do(makeIzarKeys(128, time.Minute, n.Pool.Keys()...))
+		registerIzarKey(n, 0, must(readStakes(n)).Stakes[0].Credentials.Address())
+		runEpochs(n, 1)
+		backUpAndExpect([]uint32{1, 2, 3, 4})
+		refreshFirstKey(n)
+		backUpAndExpect([]uint32{1}, 2, 3, 4)
+		runEpochs(n, 5) // the old shares are erased
+		backUpAndExpect([]uint32{2, 3})
+	})
+}
+
 func TestQueuedRegistrationsForbidAStopAndATargetsExit(t *testing.T) {
 	t.Parallel()
 	options := beforeIzar(40, 64)

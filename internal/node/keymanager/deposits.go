@@ -24,7 +24,7 @@ func (pc *poolConnection) signDeposits(requests []keyapi.SwitchRequest) ([][]byt
 		if held == nil || held.Share == nil {
 			return nil, cmp.Or(unsaved, errors.New("we have no certified share of it; its switch may not be final here yet"))
 		}
-		if err := pc.log.Final.Backs(&held.Certificate); err != nil {
+		if err := cmp.Or(pc.checkTakesDeposits(), pc.log.Final.Backs(&held.Certificate)); err != nil {
 			return nil, err
 		}
 		switch {
@@ -43,6 +43,16 @@ func (pc *poolConnection) signDeposits(requests []keyapi.SwitchRequest) ([][]byt
 	})
 }
 
+// checkTakesDeposits guards a pool none of whose beacon nodes was upgraded for Izar.
+func (pc *poolConnection) checkTakesDeposits() error {
+	if chain := pc.Host.Chain(); chain != nil {
+		if slot, _ := chain.SlotAt(pc.Host.Now()); chain.RulesAt(slot).HashBased {
+			return errors.New("by our beacon node Izar has come, and the chain only refunds a deposit for a BLS key: upgrade the pool's nodes")
+		}
+	}
+	return nil
+}
+
 func signPartial(share *tbls.SecretKey, root duty.Root) []byte {
 	partial := share.SignPartial(tbls.Hash(root[:]))
 	return partial[:]
@@ -52,6 +62,9 @@ func signPartial(share *tbls.SecretKey, root duty.Root) []byte {
 func (pc *poolConnection) topUp(requests []keyapi.TopUpRequest) ([][]byte, []error) {
 	c := pc.ShareDB.Contents()
 	return keyenv.InParallel(pc.Env, requests, func(r keyapi.TopUpRequest) ([]byte, error) {
+		if err := pc.checkTakesDeposits(); err != nil {
+			return nil, err
+		}
 		if !pc.log.Final.AllowsTopUp(r.TopUp) {
 			return nil, errors.New("a further deposit takes a mandate of the pool's guardian, which must be final")
 		}

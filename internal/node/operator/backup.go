@@ -26,6 +26,7 @@ import (
 )
 
 // BackupNoteFile holds the fingerprint of the share database's last backup, and then a line for each leanXMSS key in that.
+// Each is followed by lines with the key and the digest of a BLS sharing of its validator.
 const BackupNoteFile = "last-backup"
 
 // Backup is a copy of the vault that was written, and has been opened again.
@@ -288,7 +289,11 @@ func readBackup(path string, password vault.Password) (*sharedb.Contents, error)
 func NoteBackup(dir string, contents *sharedb.Contents) error {
 	note := noteOf(contents.Fingerprint())
 	for _, h := range contents.IzarKeys() {
-		note = fmt.Appendf(note, "%x\n", h.Certificate.Key[:])
+		key := h.Certificate.Key
+		note = fmt.Appendf(note, "%x\n", key[:])
+		for _, sharing := range contents.SharingsBeside(key) {
+			note = fmt.Appendf(note, "%x %x\n", key[:], sharing[:])
+		}
 	}
 	return cmp.Or(disk.Save(filepath.Join(dir, BackupNoteFile), note), dateBackup(dir, time.Now()))
 }
@@ -322,11 +327,15 @@ func needsBackup(dir string, db *sharedb.DB) bool {
 	return db.Contents().NeedsAnyBackup() && (noted == nil || !bytes.HasPrefix(noted, noteOf(db.Fingerprint())))
 }
 
-// hasBackupOf reports whether the last backup has our part of a leanXMSS key, whatever else has changed since.
-// The note of v0.3.1 names no key.
+// hasBackupOf reports whether the last backup has our part of a leanXMSS key, and today's BLS shares of its validator,
+// without which we would not sign. Whatever else has changed since does not matter, unless an earlier release wrote the note.
 func (o *operator) hasBackupOf(key xmss.PublicKey) bool {
 	noted, _ := os.ReadFile(filepath.Join(o.dir, BackupNoteFile)) // as in needsBackup
-	return bytes.Contains(noted, fmt.Appendf(nil, "\n%x\n", key[:])) || bytes.HasPrefix(noted, noteOf(o.shareDB.Fingerprint()))
+	isLacking := func(sharing manifest.Digest) bool {
+		return !bytes.Contains(noted, fmt.Appendf(nil, "\n%x %x\n", key[:], sharing[:]))
+	}
+	sharings := o.shareDB.Contents().SharingsBeside(key)
+	return len(sharings) > 0 && (!slices.ContainsFunc(sharings, isLacking) || bytes.HasPrefix(noted, noteOf(o.shareDB.Fingerprint())))
 }
 
 func noteOf(fingerprint manifest.Digest) []byte { return fmt.Appendf(nil, "%x\n", fingerprint[:]) }

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 )
@@ -42,6 +44,38 @@ func TestAnOrderThatOutlastsIzarGetsNoDeposit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// hideIzar dates that fork for the members, and gives the pool a node that was not upgraded and still gets blocks.
+func (w *world) hideIzar(fork duty.Epoch) {
+	old := duty.NewChain(w.pool.Definition().Network, must(w.pool.ChainSpec()))
+	old.SetForks(w.chain.Forks())
+	w.pool.Beacon = nodeUnderIzar{w.pool.Beacon, old}
+	w.chain.SetForks(append(w.chain.Forks(), duty.Fork{Name: duty.Izar, Version: duty.Version{0x12}, Epoch: fork}))
+}
+
+func TestMembersSignNoDepositUnderAForkThatThePoolsNodesLack(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		made := w.create(four)[0]
+		w.pool.Beacon = registry{w, made.Credentials}
+		w.hideIzar(w.epoch())
+		_, outcome, err := w.pool.TopUp(w.Context(), nil, deposit.GweiPerEther)
+		w.ok(err)
+		w.fails("Izar has come", outcome)
+		w.plan(four)
+		w.fails("Izar has come", must(w.pool.Create(w.Context())))
+		w.equal("deposits", len(w.deposits("pool")), 1)
+	})
+}
+
+func TestNoDepositIsWrittenJustBeforeAForkThatThePoolsNodesLack(t *testing.T) {
+	known.Bug(t, "W1865", "late deposits")
+	inWorld(t, 4, func(w *world) {
+		w.plan(four)
+		w.at("saving", 1, func() { w.hideIzar(w.epoch() + 3) })
+		_, _ = w.pool.Create(w.Context())
+		w.equal("late deposits", len(w.deposits("pool")), 0)
+	})
 }
 
 // stuckNode is one that was not upgraded for a fork that has come.

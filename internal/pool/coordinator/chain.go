@@ -68,32 +68,16 @@ func (p *Pool) presentChain(ctx context.Context) (*duty.Chain, error) {
 	return beacon.PresentChain(ctx, p.Beacon)
 }
 
-// OnChain returns the states of those keys that the chain knows, from a node that is in sync.
+// OnChain returns the states of those keys that the chain knows, from a node that is in sync and at the present.
 func (p *Pool) OnChain(ctx context.Context, keys []tbls.PublicKey) (map[tbls.PublicKey]beacon.ValidatorState, error) {
-	if _, err := p.Chain(ctx); err != nil {
+	if _, err := p.presentChain(ctx); err != nil { // from now on, a node that is syncing is asked last
 		return nil, err
-	}
-	if _, err := p.Beacon.CurrentSlot(ctx); err != nil { // from now on, a node that is syncing is asked last
-		return nil, fmt.Errorf("the beacon node: %w", err)
 	}
 	states, err := p.Beacon.Validators(ctx, keys)
 	if err != nil {
 		return nil, fmt.Errorf("the beacon node: %w", err)
 	}
 	return states, nil
-}
-
-// checkHeadIsRecent is for what must not rest on old states. It follows OnChain.
-func (p *Pool) checkHeadIsRecent(ctx context.Context) error {
-	chain, err := p.Chain(ctx)
-	if err != nil {
-		return err
-	}
-	if slot, _ := chain.SlotAt(time.Now()); p.Beacon.HeadSlot()+duty.Slot(chain.SlotsPerEpoch) < slot {
-		return fmt.Errorf("the beacon node's head is of slot %d, and this is slot %d: it may be stuck, so name another",
-			p.Beacon.HeadSlot(), slot)
-	}
-	return nil
 }
 
 func (p *Pool) now(ctx context.Context) (planner.Present, error) {

@@ -88,11 +88,7 @@ func (c *command) unstaked(validators []*validator) ([]*validator, error) {
 		return validators, err
 	}
 	// A deposit may have gone from the queue to the registry between the two answers.
-	validators, err = c.unregistered(filter(validators, func(v *validator) bool { return !queued[v.PublicKey] }))
-	if err != nil {
-		return validators, err
-	}
-	return validators, c.checkHeadIsRecent(c.ctx)
+	return c.unregistered(filter(validators, func(v *validator) bool { return !queued[v.PublicKey] }))
 }
 
 func (c *command) unregistered(validators []*validator) ([]*validator, error) {

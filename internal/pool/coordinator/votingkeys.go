@@ -134,5 +134,5 @@ func (c *command) activeKeys(keys []tbls.PublicKey) (map[duty.ValidatorIndex]act
 			active[state.Index] = activeKey{key, state.Activation}
 		}
 	}
-	return active, c.checkHeadIsRecent(c.ctx)
+	return active, nil
 }

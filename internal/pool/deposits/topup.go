@@ -74,6 +74,9 @@ func (t *TopUps) Path() string {
 	return t.folder.Path(folder.TopUpsDir, fmt.Sprintf("%x", digest[:6]), freshFile)
 }
 
+// ErrInOtherFile says that an earlier file has one of the same top-ups.
+var ErrInOtherFile = errors.New("no deposit was written")
+
 // checkInNoOtherFile fails if another file has the same amount for one of these validators. The same command names
 // another file once a validator has begun to leave, or has changed the type of its credentials.
 func (t *TopUps) checkInNoOtherFile() error {
@@ -94,9 +97,9 @@ func (t *TopUps) checkInNoOtherFile() error {
 		}
 		for _, d := range earlier {
 			if amounts[d.PublicKey] == d.Gwei {
-				return fmt.Errorf("%s has this amount for validator %v already, so no deposit was written. "+
+				return fmt.Errorf("%s has this amount for validator %v already, so %w. "+
 					"If that file was sent and you want to stake more, or if you will never send it, "+
-					"move it out of %s and run this again", path, d.PublicKey, dir)
+					"move it out of %s and run this again", path, d.PublicKey, ErrInOtherFile, dir)
 			}
 		}
 	}

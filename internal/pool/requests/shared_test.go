@@ -8,6 +8,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/samples"
 	"github.com/splitkey/splitkey/internal/pool/store"
 )
@@ -36,4 +37,16 @@ func TestFoldersThatShareAStoreKnowEachOthersWithdrawals(t *testing.T) {
 	must(0, errors.Join(os.RemoveAll(inFirst), os.RemoveAll(inSecond)))
 	write("a set that was moved away", first, false)
 	write("the other folder's repeat of that", second, true)
+}
+
+func TestFoldersWithTheirOwnStoresKnowEachOthersWithdrawals(t *testing.T) {
+	known.Bug(t, "W1423", "the repeat is called new")
+	for _, isRepeat := range []bool{false, true} {
+		dir := t.TempDir()
+		own := must(store.Open(t.Context(), filepath.Join(dir, "pool.db"), manifest.Digest{1}, nil))
+		written := must(WriteOnce(own, dir, Withdrawals, 1, []Request{{Call: anchor.Call{Data: []byte{1}}}}))
+		if must(0, own.Close()); isRepeat && !written.Again {
+			t.Error("the repeat is called new")
+		}
+	}
 }
