@@ -8,7 +8,7 @@
 
 **Cause.** The claims were read once, before the stop was ordered, and judged epochs later.
 
-**Fix.** They are read again after the wait, unless a final switch shows that the claim is this pool's for good. If that reading fails, so does the key.
+**Fix.** They are read again after the wait, unless a final switch shows that the claim is this pool's for good. If that reading fails, so does the key. The first form took the stop's own switch for that proof. It passed its test, whose reorg dropped the mandate too, and failed the tester's case.
 
 **Cost.** One more reading for keys that the pool never dealt.
 

@@ -96,8 +96,9 @@ func (c *command) claimsToStop(secrets []*tbls.SecretKey) (*claims.Book, map[tbl
 // not known, for each key whose claim no switch shows to be ours for good.
 func (c *command) readClaimsAgain(book *claims.Book, claimed map[tbls.PublicKey]*claims.Key) map[tbls.PublicKey]error {
 	unsure := filter(slices.Collect(maps.Values(claimed)), func(k *claims.Key) bool {
-		first := c.FinalState().Validator(manifest.ImportID(k.Public)).Generation(0)
-		return first == nil || first.OfOldLog() || !k.Ours()
+		v := c.FinalState().Validator(manifest.ImportID(k.Public))
+		first := v.Generation(0)
+		return first == nil || v.StoppedUnused() || first.OfOldLog() || !k.Ours()
 	})
 	if len(unsure) == 0 {
 		return nil

@@ -177,8 +177,12 @@ func TestAClaimThatAReorgGivesToAnotherPoolDealsNothing(t *testing.T) {
 func TestAStopSeesAClaimThatAReorgGivesAwayWhileItWaits(t *testing.T) {
 	withRival(t, func(r rivals) {
 		r.ok(r.other.ReadLog(r.Context()))
+		r.killedAt("sending the claims", 1, func(ctx context.Context) { _, _ = r.importInto(ctx, r.pool) })
+		r.pass(4) // its mandate is final
+		r.equal("the claim", r.claim(), anchor.Claim{})
 		r.ledger.StallFinality(true)
-		r.killedAt(claimWait, 3, func(ctx context.Context) { _, _ = r.importInto(ctx, r.pool) })
+		r.write(claimOf(r.pool, 1))
+		time.Sleep(2 * slotLength)
 		var reorg sync.WaitGroup
 		reorg.Go(func() {
 			time.Sleep(5 * slotLength)
