@@ -14,4 +14,4 @@
 
 **Test.** `TestAWithdrawalRefutesNoSoundNode` and `TestTheWithdrawalOfAWithheldPayloadRefutesNoSoundNode`, which now want the chain's books. The case withdrawal-leaves-two-nodes-a-gap shows it on real processes.
 
-**Limit.** If the only execution node omits a withdrawal, and a beacon node is wrong by just that sum, the wrong figure is booked.
+**A second hole.** If the only execution node omitted a withdrawal, and a beacon node was wrong by just that sum, the sound node was refuted, and the wrong figure booked. Now one execution node's word that there was none is held against the beacon node's own block or envelope. If that cannot be read, nobody is refuted. That costs one more request for each block of a disputed epoch. The test is `TestAWithdrawalThatTheOnlyExecutionNodeOmitsRefutesNoSoundNode`.

@@ -293,13 +293,16 @@ func (p openPool) printDeparted(all []report.Departed) {
 		return
 	}
 	names := p.names()
-	notes := map[string]int{}
+	notes, unerased := map[string]int{}, map[cluster.OperatorID]int{}
 	freed := 0
 	for _, v := range all {
 		if v.Freed {
 			freed++
 		} else if v.StopsAt == 0 {
 			notes["ITS STOP IS UNFINISHED, so it must not run elsewhere: run `splitkey pool stop` again"]++
+		}
+		for _, id := range v.Unerased {
+			unerased[id]++
 		}
 		for note, ids := range map[string][]cluster.OperatorID{
 			"%s still holds a share":                   v.Holding,
@@ -317,5 +320,8 @@ func (p openPool) printDeparted(all []report.Departed) {
 	}
 	if len(notes) == 0 {
 		cli.Say(p.cmd, "Their last members all say that those shares are erased.")
+	}
+	for _, id := range slices.Sorted(maps.Keys(unerased)) {
+		cli.Say(p.cmd, "%d of those: the former member %s has not confirmed that its old share is erased", unerased[id], names[id])
 	}
 }

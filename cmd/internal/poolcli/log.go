@@ -143,6 +143,8 @@ func (p openPool) describeEvent(event logcopy.Event, names operatorNames) logged
 	switch {
 	case event.IsEpilogue:
 		e.Kind, e.Summary = "epilogue", "the epilogue of the witnesses' log"
+	case event.Memo != nil && len(event.Memo.Discarded)+len(event.Memo.Moved) == 0:
+		e.Kind, e.Summary = "memo", "the first record of the log's new version"
 	case event.Memo != nil && len(event.Memo.Discarded) == 0:
 		e.Kind, e.Summary = "memo", "the new addresses of "+cli.Counted(len(event.Memo.Moved), "operator")
 	case event.Memo != nil:

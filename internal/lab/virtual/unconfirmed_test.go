@@ -85,3 +85,21 @@ func TestPayoutsTakeOffACustomersAccountThatThePoolsPolicyHasNamed(t *testing.T)
 		}
 	})
 }
+
+func TestAWithdrawalThatTheOnlyExecutionNodeOmitsRefutesNoSoundNode(t *testing.T) {
+	t.Parallel()
+	const fromEach = 700
+	virtual.Run(t, virtual.Options{Scenario: ownEveryBlock}, func(n *virtual.Network) {
+		wrong := n.Pool.AddSpare()
+		wrong.Use(lowerBlockRewards(fromEach))
+		for _, node := range []*virtual.Node{n.Pool.Node, wrong} {
+			node.Use(lowerBalanceIn(n.Slot(11), 4*fromEach))
+			node.Use(virtual.Edit("/eth/v2/beacon/blocks/", func(answer virtual.Object) {
+				body := answer["data"].(virtual.Object)["message"].(virtual.Object)["body"].(virtual.Object)
+				body["execution_payload"].(virtual.Object)["withdrawals"] = []virtual.Object{{"validator_index": "0", "amount": fmt.Sprint(fromEach)}}
+			}))
+		}
+		n.RunTo(31)
+		expectChainsBooks(n, epochAt(n, 8))
+	})
+}

@@ -161,6 +161,9 @@ func (c *command) confirmSoon(chosen ripeChoice) error {
 	if err := c.settle(); err != nil {
 		return err
 	}
+	if err := c.awaitShutOut(); err != nil {
+		return err
+	}
 	logged, err := c.loggedMandates()
 	if err == nil && slices.ContainsFunc(awaited, func(w poolstate.Waiting) bool { return !logged[w.Digest] }) {
 		return errReorg // of an earlier run's record, during the wait

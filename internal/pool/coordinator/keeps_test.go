@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/folder"
@@ -93,5 +94,21 @@ func TestABatchsNameGivesNoValidatorsToAnotherCustomer(t *testing.T) {
 		must(w.pool.ApplySettings(w.Context(), sale, coordinator.SettingsEpochs{}))
 		w.ok(plan("Acme"))
 		w.refused(coordinator.ErrOtherBatch.Error(), plan("Zenith"))
+	})
+}
+
+func TestTheStatusRemembersALeaverThatNeverErasedOnceTheKeyHasLeft(t *testing.T) {
+	inWorld(t, 6, func(w *world) {
+		keys := []tbls.PublicKey{w.create(four)[0].PublicKey}
+		w.done(w.pool.Move(w.Context(), keys, []id{1, 2, 3, 5}))
+		w.nodes[4].kill()
+		w.done(w.pool.Move(w.Context(), keys, []id{1, 2, 5, 6}))
+		w.eraseOldShares()
+		w.status()
+		w.nodes[3].kill()
+		w.paidOut = keys
+		w.followWithdrawals(1, 2, 5, 6)
+		must(w.pool.Free(w.Context(), nil))
+		w.equal("who may hold a share", w.status().Departed[0].Unerased, []id{4})
 	})
 }

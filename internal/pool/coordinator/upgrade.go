@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,10 +33,24 @@ func (c *command) shutOutOldReaders() error {
 	if c.State().Version < poolstate.Version || c.State().HasShutOutOldReaders() {
 		return nil
 	}
-	if err := c.sendMemos("the first record of the new version", logcopy.Memo{}); err != nil {
+	if err := c.sendMemos("first record of the new version", logcopy.Memo{}); err != nil {
 		return err
 	}
 	return c.read()
+}
+
+// awaitShutOut waits until that record is final, and sends it again after a reorg.
+func (c *command) awaitShutOut() (err error) {
+	const mostSends = 3
+	for sends := 0; sends < mostSends && c.State().Version >= poolstate.Version; sends++ {
+		if err = c.shutOutOldReaders(); err == nil {
+			err = c.awaitFinal((*poolstate.State).HasShutOutOldReaders)
+		}
+		if !errors.Is(err, errReorg) {
+			break
+		}
+	}
+	return err
 }
 
 func (c *command) checkAllUpgraded() error {

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -66,5 +67,21 @@ func TestTheLogIsNotRaisedBesideAnOutdatedOperatorWhoseAdmissionWaits(t *testing
 		w.done(w.pool.Resume(w.Context()))
 		w.equal("the version", w.pool.State().Version, uint32(1))
 		w.refused("op5 runs an earlier release", w.pool.Unread().Unconfirmed)
+	})
+}
+
+func TestAnUpgradeSendsItsLastRecordAgainAfterAReorg(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.ok(w.pool.SetDelay(w.Context(), 50*time.Second))
+		time.Sleep(poolDelay)
+		hasReorged := false
+		w.pool.Progress = func(step string, _, _ int) {
+			if strings.HasPrefix(step, "waiting for finality") && w.pool.State().HasShutOutOldReaders() && !hasReorged {
+				hasReorged = true
+				w.ledger.Reorg(1, true)
+			}
+		}
+		w.ok(w.pool.Upgrade(w.Context()))
+		w.equal("a reorg, and shut out for good", []bool{hasReorged, w.pool.FinalState().HasShutOutOldReaders()}, []bool{true, true})
 	})
 }

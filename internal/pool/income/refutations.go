@@ -138,7 +138,7 @@ func (s *source) withdrawn(ctx context.Context, index duty.ValidatorIndex, first
 				return 0, errUnknownWithdrawal
 			}
 			if former = body; isUnlisted || takes && block.Slot < end {
-				listed, isShown := s.listedIn(ctx, block.Slot, body.Payload, index)
+				listed, isShown := s.listedIn(ctx, block, body.Payload, index)
 				gwei, isUnlisted = gwei+listed, !isShown
 			}
 		}
@@ -153,9 +153,10 @@ func (s *source) withdrawn(ctx context.Context, index duty.ValidatorIndex, first
 }
 
 // listedIn returns the gwei of a validator's withdrawals in a payload, if each execution node that has it agrees.
-func (s *source) listedIn(ctx context.Context, slot duty.Slot, hash duty.Root, index duty.ValidatorIndex) (_ int64, isShown bool) {
+// That there is none takes a second source, since it can refute a sound node: a second execution node, or that node itself.
+func (s *source) listedIn(ctx context.Context, block beacon.Header, hash duty.Root, index duty.ValidatorIndex) (_ int64, isShown bool) {
 	sums, _ := askAll(ctx, s.Reader, s.Executions, func(ctx context.Context, node *execution.Client) (gwei int64, _ error) {
-		payload, err := valuer{source: s, node: node}.findPayload(ctx, slot, hash)
+		payload, err := valuer{source: s, node: node}.findPayload(ctx, block.Slot, hash)
 		if err != nil {
 			return 0, err
 		}
@@ -168,6 +169,10 @@ func (s *source) listedIn(ctx context.Context, slot duty.Slot, hash duty.Root, i
 	})
 	if sums == nil || slices.ContainsFunc(sums, func(a answer[int64]) bool { return a.value != sums[0].value }) {
 		return 0, false
+	}
+	if len(sums) == 1 && sums[0].value == 0 {
+		gwei, err := s.past.WithdrawnIn(ctx, block, index)
+		return int64(gwei), err == nil
 	}
 	return sums[0].value, true
 }

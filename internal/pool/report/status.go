@@ -115,6 +115,8 @@ type Departed struct {
 	Holding []cluster.OperatorID `json:"holding,omitempty"`
 	// Silent lists the last members that do not answer, and so may have one.
 	Silent []cluster.OperatorID `json:"silent,omitempty"`
+	// Unerased lists the former members that do not answer, and have confirmed no erasure.
+	Unerased []cluster.OperatorID `json:"unerased,omitempty"`
 	// Disputing lists the members that have a share of a freed validator, and whose beacon nodes show no withdrawal.
 	Disputing []cluster.OperatorID `json:"disputing,omitempty"`
 }

@@ -175,7 +175,8 @@ func (k *Key) LastMembers() []cluster.OperatorID {
 }
 
 // Departed describes a validator that was stopped or freed.
-func (k *Key) Departed() report.Departed {
+func (k *Key) Departed(erasures store.Erasures) report.Departed {
+	unerased := k.Unerased(k.Last(), erasures)
 	departed := report.Departed{PublicKey: k.PublicKey, Freed: k.Freed}
 	if _, isStopped := k.StopHistory(); isStopped {
 		departed.StopsAt = k.Certificate(k.Last()).LowWatermark.Target
@@ -184,6 +185,8 @@ func (k *Key) Departed() report.Departed {
 		switch h := k.Holdings[id]; {
 		case h == nil && slices.Contains(k.LastMembers(), id):
 			departed.Silent = append(departed.Silent, id)
+		case h == nil && slices.Contains(unerased, id):
+			departed.Unerased = append(departed.Unerased, id)
 		case h == nil || len(h.Shares)+len(h.Pending) == 0:
 		case k.Freed && !h.Withdrawn && len(h.Shares) > 0:
 			departed.Disputing = append(departed.Disputing, id)
