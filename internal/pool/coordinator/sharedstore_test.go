@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/splitkey/splitkey/internal/base/tbls"
@@ -36,7 +37,8 @@ func TestAThiefThatSharesTheStoreGetsNoDeposit(t *testing.T) {
 				}
 				w.plan(four)
 				w.done(w.pool.Create(w.Context()))
-				w.equal("our deposits", len(w.deposits("pool")), 1)
+				w.equal("our files of deposits", len(must(filepath.Glob(w.path("pool", folder.DepositsDir, "*", "*.json")))), 1)
+				w.equal("our new deposits", len(w.deposits("pool")), 1)
 			})
 		})
 	}
