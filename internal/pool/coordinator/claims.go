@@ -35,19 +35,24 @@ func (c *command) planClaims(all []importing) (claiming, error) {
 		return claiming{}, err
 	}
 	plan := claiming{book: book}
-	for i, k := range keys {
+	for _, k := range keys {
 		if k.Taken() {
 			return plan, fmt.Errorf("validator %v: %w, so nothing was imported. Take it back there with `splitkey pool stop`, "+
 				"which releases the claim. If that pool is lost, no flag overrides it. %s", k.Public, claims.ErrTaken, stakeComesAnyway)
 		}
-		// Only a switch shows that our claim is final.
-		first := c.FinalState().Validator(all[i].validatorID).Generation(0)
-		if first == nil || first.OfOldLog() || !k.Ours() {
+		if c.mayLoseClaim(k) {
 			plan.keys = append(plan.keys, k)
 		}
 	}
 	book.Foresee(claims.Take, plan.keys)
 	return plan, nil
+}
+
+// mayLoseClaim is false once the switch of a key's import is final. Only that shows that our claim is.
+func (c *command) mayLoseClaim(k *claims.Key) bool {
+	v := c.FinalState().Validator(manifest.ImportID(k.Public))
+	first := v.Generation(0)
+	return first == nil || v.StoppedUnused() || first.OfOldLog() || !k.Ours()
 }
 
 // claimWait returns how many epochs a key's claim takes to become final, on a healthy chain. It is zero for a key that
@@ -95,11 +100,7 @@ func (c *command) claimsToStop(secrets []*tbls.SecretKey) (*claims.Book, map[tbl
 // readClaimsAgain follows a stop's wait, in which a reorg may have given a claim to another pool. It returns why that is
 // not known, for each key whose claim no switch shows to be ours for good.
 func (c *command) readClaimsAgain(book *claims.Book, claimed map[tbls.PublicKey]*claims.Key) map[tbls.PublicKey]error {
-	unsure := filter(slices.Collect(maps.Values(claimed)), func(k *claims.Key) bool {
-		v := c.FinalState().Validator(manifest.ImportID(k.Public))
-		first := v.Generation(0)
-		return first == nil || v.StoppedUnused() || first.OfOldLog() || !k.Ours()
-	})
+	unsure := filter(slices.Collect(maps.Values(claimed)), c.mayLoseClaim)
 	if len(unsure) == 0 {
 		return nil
 	}
