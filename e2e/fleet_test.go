@@ -34,7 +34,7 @@ var guardianFlags = []string{"--guardian", "guardian/guardian.vault", "--guardia
 var buildEarlierReleases = sync.OnceValue(func() error {
 	const script = `set -eo pipefail; mkdir -p "$2/source"; git -C .. archive "$1" | tar -xC "$2/source"
 		go build -C "$2/source" -trimpath -o "$2" ./cmd/splitkey ./cmd/splitkey-pool`
-	for _, commit := range append(slices.Clone(released.Commits), released.Third, released.Fourth) {
+	for _, commit := range append(slices.Clone(released.Commits), released.Third, released.Fourth, released.Fifth) {
 		if output, err := exec.Command("nice", "bash", "-c", script, "build", commit, filepath.Join(bin, commit)).CombinedOutput(); err != nil {
 			return fmt.Errorf("release %s does not build, which takes a clone with the whole history: %w\n%s", commit, err, output)
 		}

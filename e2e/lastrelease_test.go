@@ -75,6 +75,20 @@ func TestScriptAFleetOfTheLastReleaseUpgradesOneByOne(t *testing.T) {
 	f.replaceAndStop()
 }
 
+// Either release's pool program reshares the keys while the members run both releases.
+func TestScriptAFleetOfV040UpgradesOneByOne(t *testing.T) {
+	last := released.Fifth
+	f := newFleet(t, last)
+	f.restartService(last, "alice")
+	f.restartWorker(thisRelease, "alice")
+	f.guarded(last, "refresh", "--all")
+	f.restartService(thisRelease, "bob")
+	f.guarded(thisRelease, "refresh", "--all")
+	f.upgrade("carol", "dave", "erin")
+	f.expectNoneMissed()
+	f.replaceAndStop()
+}
+
 // The pool that wants no downtime migrates on the last release, and its operators cannot upgrade by mistake before that.
 func TestScriptAPoolMigratesOnTheLastReleaseAndThenUpgrades(t *testing.T) {
 	last := released.Fourth

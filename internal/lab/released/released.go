@@ -23,11 +23,11 @@ var Commits = []string{"c99aaf23", "943b0e31"}
 // Third is the first release whose pools have a lane.
 const Third = "9dc43b6c"
 
-// Fourth is v0.3.1, the only release whose operators work beside ours.
-const Fourth = "3fefb753"
+// Fourth and Fifth are v0.3.1 and v0.4.0, the releases whose operators work beside ours.
+const Fourth, Fifth = "3fefb753", "271d28d6"
 
-// WithALane name the pools that Third and Fourth have made, and those that they have migrated.
-var WithALane = []string{Third, "943b0e31+" + Third, Fourth, "943b0e31+" + Fourth}
+// WithALane name the pools that Third, Fourth and Fifth have made, and those that the first two have migrated.
+var WithALane = []string{Third, "943b0e31+" + Third, Fourth, "943b0e31+" + Fourth, Fifth}
 
 // Operators name the operators' folders. Dave has been replaced, and has erased his shares.
 var Operators = []string{"alice", "bob", "carol", "dave", "erin"}

@@ -24,7 +24,7 @@ func TestOnlyAPoolWhoseLogIsOnTheChainIsClosedToEarlierReleases(t *testing.T) {
 		for i, access := range []Access{{ReadOnly: true}, {Password: released.Password}, {Password: released.Password}, {ReadOnly: true}} {
 			f := testpool.Must(Open(t.Context(), dir, access))
 			testpool.Must(0, f.Close())
-			isClosed := i > 0 && slices.Contains(released.WithALane, name)
+			isClosed := name == released.Fifth || i > 0 && slices.Contains(released.WithALane, name)
 			if got := marksOf(f); got != [2]bool{isClosed, isClosed} {
 				t.Errorf("%s, after opening %d: its folder and its store are closed: %v", name, i, got)
 			}
