@@ -25,7 +25,7 @@ func wavesCommand(o *poolOptions) *cobra.Command {
 		Short: "List the waves in which the operators can upgrade, and the release that each runs",
 		Long: `No committee has more than f members in one wave, so a whole wave can restart at once.
 A pool that keeps to its colours has four waves. Any other gets the fewest that a short search finds.
-The waves follow from the log, and can change when seats move. Each operator still asks "splitkey status --can-stop",
+Former members count until their handover, so the waves change when seats move. Each operator still asks "splitkey status --can-stop",
 which also knows of failed members, of proposals, and of its other pools.
 Colours follow from the log too. An operator with no seat takes whichever is needed, such as that of the one it replaces.
 They never put a threshold of a committee under one label.`,
@@ -67,6 +67,10 @@ func printWaves(cmd *cobra.Command, all report.Waves) {
 		}
 	}
 	cli.Say(cmd, "An upgrade takes %s. Colours: %v.", cli.Counted(len(all.Waves), "wave"), all.Colours)
+	if all.Moving > 0 {
+		cli.Say(cmd, "The waves bear both the former and the next members of %s on the move. After the handover there may be fewer.",
+			cli.Counted(all.Moving, "validator"))
+	}
 }
 
 func releaseInWords(release string) string {

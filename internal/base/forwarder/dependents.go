@@ -194,6 +194,9 @@ func (n *Node) dependents() (names []string) {
 		}
 		return a.carries.Load() && (a.heard == nil || a.heard.need != needNone || n.server.owesAnswer(a))
 	})
+	if n.HasLeft != nil {
+		keys = slices.DeleteFunc(keys, n.HasLeft)
+	}
 	n.roster.mu.Lock()
 	defer n.roster.mu.Unlock()
 	for _, key := range keys {

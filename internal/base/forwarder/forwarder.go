@@ -66,6 +66,8 @@ type Config struct {
 	Log   *slog.Logger // nil discards
 	// Admits reports whether a key is that of an operator or a pool that we work with. It is nil for a pool.
 	Admits func(Key) bool
+	// HasLeft reports whether an operator is retired and signs nothing, so that no duty needs its links. It may be nil.
+	HasLeft func(Key) bool
 }
 
 // Node is one process's part in forwarding. It is safe for concurrent use.

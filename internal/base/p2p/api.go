@@ -112,6 +112,8 @@ type Links interface {
 	// Tunnel opens a stream to the port of a peer that has a link, over the links of their fellows. It is for a short call
 	// where only the peer can dial. ctx bounds the opening only.
 	Tunnel(ctx context.Context, identity ed25519.PublicKey) (net.Conn, error)
+	// Carriers returns, for each link that is a detour, the peers of which any one can carry it. As a rule it costs nothing.
+	Carriers() [][]ID
 	Stats() Stats
 	Close() error
 }

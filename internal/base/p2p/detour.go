@@ -196,6 +196,46 @@ func (d *detour) carriers() (keys []tunnel.Key) {
 	return keys
 }
 
+func (n *network) Carriers() (all [][]ID) {
+	if n.detours == nil || n.detours.tunnels.Tunnels() == 0 {
+		return nil
+	}
+	for _, p := range n.peers() {
+		if !p.isDetoured() {
+			continue
+		}
+		var ways []ID
+		for _, key := range n.detours.tunnels.WaysTo(p.key()) {
+			if c := n.detours.peerOf(key); c != nil && c.canCarry() {
+				ways = append(ways, c.ID)
+			}
+		}
+		if len(ways) > 0 {
+			all = append(all, ways)
+			continue
+		}
+		for _, c := range listAt(p.detour.proven.Load()) { // the tunnel has yet to try its ways, so any may be the only one
+			all = append(all, []ID{c.ID})
+		}
+	}
+	return all
+}
+
+// isDetoured reports whether the peer has links, and only detours.
+func (p *peer) isDetoured() (is bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.links {
+		if l.retired || l.liveness == silent {
+			continue
+		}
+		if is = l.socket.isDetour; !is {
+			break
+		}
+	}
+	return is
+}
+
 func listAt(list *[]*peer) []*peer {
 	if list == nil {
 		return nil

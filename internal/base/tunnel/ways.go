@@ -20,6 +20,20 @@ func (e *Endpoint) Ways() (all [][]Key) {
 	return all
 }
 
+// WaysTo is Ways for the tunnels to one party together.
+func (e *Endpoint) WaysTo(other Key) (ways []Key) {
+	e.mu.Lock()
+	tunnels := slices.Collect(maps.Values(e.tunnels))
+	e.mu.Unlock()
+	for _, c := range tunnels {
+		if c.other.Key == other {
+			ways = append(ways, c.waysAmong(e.Carrier.Relays(other))...)
+		}
+	}
+	slices.SortFunc(ways, func(a, b Key) int { return slices.Compare(a[:], b[:]) })
+	return slices.Compact(ways)
+}
+
 func (c *Conn) waysAmong(forwarders []Key) (ways []Key) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

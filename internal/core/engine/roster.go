@@ -18,8 +18,7 @@ type roster struct {
 
 	attesters map[duty.Slot]attesters
 	others    map[duty.Slot][]duty.Duty
-	inEpoch   map[duty.Epoch][]attesters // also those that are past. For Upcoming alone
-	listed    map[dutyList]bool          // for State alone
+	listed    map[dutyList]bool // for State alone
 
 	registering map[duty.Slot]bool // what anyRegisters has found, since the lists or the seats last changed
 
@@ -40,7 +39,7 @@ func newRoster(cfg *Config) *roster {
 	return &roster{
 		cfg: cfg, ownWait: cfg.AttestationWait,
 		attesters: map[duty.Slot]attesters{}, others: map[duty.Slot][]duty.Duty{},
-		inEpoch: map[duty.Epoch][]attesters{}, listed: map[dutyList]bool{}, registering: map[duty.Slot]bool{},
+		listed: map[dutyList]bool{}, registering: map[duty.Slot]bool{},
 		preferred: map[preferences]duty.Slot{},
 	}
 }
@@ -78,7 +77,7 @@ func (r *roster) replaceAttesters(update Duties, first, end duty.Slot) {
 		withdrawn = withdrawn || len(update.Duties) == 0 && r.hasAttesters(s)
 		r.attesters[s] = slots[s-first]
 	}
-	r.inEpoch[update.Epoch], r.listed[dutyList{update.Kind, update.Epoch}] = slots, !withdrawn
+	r.listed[dutyList{update.Kind, update.Epoch}] = !withdrawn
 }
 
 func (r *roster) hasAttesters(s duty.Slot) bool { return len(r.attesters[s].validators) > 0 }
@@ -103,7 +102,6 @@ func (r *roster) forget(present, head duty.Slot) {
 	maps.DeleteFunc(r.preferred, func(p preferences, _ duty.Slot) bool { return p.slot < present && p.slot <= head })
 	sureEpoch := r.cfg.Chain.EpochOf(min(present, head))
 	maps.DeleteFunc(r.listed, func(l dutyList, _ bool) bool { return l.epoch < sureEpoch })
-	maps.DeleteFunc(r.inEpoch, func(epoch duty.Epoch, _ []attesters) bool { return epoch < sureEpoch })
 }
 
 // agenda yields a slot's duties of the kinds that are wanted. A large operator's take long to go through, so wanted is asked

@@ -13,8 +13,6 @@ type Upcoming struct {
 	SyncMessages map[duty.Slot]int
 	// ProposalsKnownUntil is the first slot whose proposer no beacon node has named yet.
 	ProposalsKnownUntil duty.Slot
-	// Inactive has the validators that attest neither in this epoch nor in the next, as far as the lists have come.
-	Inactive map[duty.ValidatorIndex]bool
 }
 
 // Upcoming looks at every known duty, so it is for a person's question and not for each step.
@@ -36,30 +34,9 @@ func (e *Engine) Upcoming() Upcoming {
 	}
 	slices.SortFunc(u.Proposals, func(a, b duty.Duty) int { return cmp.Compare(a.Slot, b.Slot) })
 	epoch := e.Chain.EpochOf(e.slot.number)
-	u.Inactive = e.roster.inactive(epoch)
 	for e.roster.listed[dutyList{duty.KindProposal, epoch}] {
 		epoch++
 	}
 	u.ProposalsKnownUntil = max(e.slot.number, e.Chain.FirstSlot(epoch))
 	return u
-}
-
-// inactive finds none while this epoch's attesters are unknown.
-func (r *roster) inactive(epoch duty.Epoch) map[duty.ValidatorIndex]bool {
-	if !r.listed[dutyList{duty.KindAttestation, epoch}] {
-		return nil
-	}
-	var active duty.ByIndex[struct{}]
-	for _, slot := range slices.Concat(r.inEpoch[epoch], r.inEpoch[epoch+1]) {
-		for _, index := range slot.validators {
-			active.Set(index, struct{}{})
-		}
-	}
-	inactive := map[duty.ValidatorIndex]bool{}
-	for _, v := range r.cfg.Cluster.Validators() {
-		if _, attests := active.Get(v.Index); !attests {
-			inactive[v.Index] = true
-		}
-	}
-	return inactive
 }

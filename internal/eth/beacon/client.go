@@ -43,6 +43,8 @@ type Client struct {
 	heldIzarKey atomic.Pointer[func(tbls.PublicKey) *xmss.PublicKey] // from UseHeldIzarKeys
 
 	statuses atomic.Pointer[map[duty.ValidatorIndex]ValidatorStatus] // the unusual ones, as of Follow's last review
+	// syncSeats has those of them that have ended, and still sit in a sync committee.
+	syncSeats atomic.Pointer[map[duty.ValidatorIndex]bool]
 
 	omissions       omissions
 	payloadDeadline atomic.Pointer[payloadDeadline] // of the last slot that was asked about

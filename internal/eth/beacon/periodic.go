@@ -215,7 +215,11 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 		maps.Copy(states, found)
 	}
 	statuses, changed := map[duty.ValidatorIndex]ValidatorStatus{}, map[ValidatorStatus][]duty.ValidatorIndex{}
+	var ended []duty.ValidatorIndex
 	for _, s := range states {
+		if s.Status.MayOweSyncMessages() {
+			ended = append(ended, s.Index)
+		}
 		if s.Status == ongoing {
 			continue
 		}
@@ -224,6 +228,9 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 			changed[s.Status] = append(changed[s.Status], s.Index)
 		}
 	}
+	slot, _ := r.chain.SlotAt(r.now())
+	seats, err := r.client.SyncSeats(ctx, r.chain, r.chain.EpochOf(slot), ended)
+	r.client.syncSeats.Store(&seats)
 	r.statuses = statuses
 	r.client.statuses.Store(&statuses)
 	for status, indices := range changed {
@@ -234,6 +241,15 @@ func (r *reviewer) reviewValidators(ctx context.Context) error {
 		} else {
 			r.notice(ctx, slog.LevelInfo, "validators %v are %.30s", indices, status)
 		}
+	}
+	return err
+}
+
+// EndedSyncSeats has the followed validators that had ended at the last review, and still had one of the SyncSeats.
+// The caller does not change it.
+func (c *Client) EndedSyncSeats() map[duty.ValidatorIndex]bool {
+	if seats := c.syncSeats.Load(); seats != nil {
+		return *seats
 	}
 	return nil
 }

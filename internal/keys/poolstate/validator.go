@@ -228,3 +228,16 @@ func (v *Validator) mandatedMembers() []cluster.OperatorID {
 func without(ids []cluster.OperatorID, others ...cluster.OperatorID) []cluster.OperatorID {
 	return slices.DeleteFunc(slices.Clone(ids), func(id cluster.OperatorID) bool { return slices.Contains(others, id) })
 }
+
+// CommitteesFrom returns each committee that signs or is to sign, if no generation before this one does any more:
+// the outgoing ones, the newest, and that of an open move. It leaves out one that has the members of the one before.
+func (v *Validator) CommitteesFrom(signing uint32) (committees [][]cluster.OperatorID) {
+	for number := signing; number < v.NextGeneration(); number++ {
+		committees = append(committees, v.Generations[number].Members)
+	}
+	if v.Open != nil {
+		committees = append(committees, v.Open.Members)
+	}
+	isStop := func(members []cluster.OperatorID) bool { return len(members) == 0 }
+	return slices.CompactFunc(slices.DeleteFunc(committees, isStop), slices.Equal)
+}

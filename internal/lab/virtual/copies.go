@@ -61,3 +61,12 @@ func (n *Network) CutOff(until float64, keepsNodes bool, site ...*Operator) {
 		}
 	}
 }
+
+// CutRoutes loses all packets between one operator's machine and those of some others, from now until a moment in slots.
+// The record does not show the cut.
+func (n *Network) CutRoutes(until float64, o *Operator, others ...*Operator) {
+	for _, far := range others {
+		n.wires.Cut(o.machine, far.machine, time.Now(), momentOf(n.Plan.MS(until)))
+		n.wires.Cut(far.machine, o.machine, time.Now(), momentOf(n.Plan.MS(until)))
+	}
+}

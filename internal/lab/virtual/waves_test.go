@@ -89,13 +89,17 @@ func TestAWholeWaveHearsYesAtOnceAndNoMemberTooMany(t *testing.T) {
 
 func TestANewcomerTakesItsLeaversPlaceInTheWaves(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, virtual.Options{Scenario: colouredPool + "slots: 32"}, func(n *virtual.Network) {
+	virtual.Run(t, virtual.Options{Scenario: colouredPool + "slots: 48"}, func(n *virtual.Network) {
 		before := wavesOf(n)[2] // by its admission, the newcomer would be in the first
 		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
 			must(0, p.Add(ctx, must(manifest.LoadOperatorRecord(n.Operator(17).Dir+"/record.json"))))
 			must(0, p.CorrectLabels(ctx, 17, map[string]string{"provider": "its-own"})) // the lab gives it that of operator 6
 			return p.Replace(ctx, cluster.OperatorID(before[0]), 17)
 		})
+		if during := wavesOf(n)[2]; !slices.Contains(during, before[0]) || !slices.Contains(during, 17) {
+			n.T.Errorf("while the leaver still signs, the wave is %v", during)
+		}
+		n.RunTo(47)
 		after := wavesOf(n)[2]
 		if want := append(before[1:], 17); !slices.Equal(slices.Sorted(slices.Values(after)), slices.Sorted(slices.Values(want))) {
 			n.T.Errorf("the wave is %v, want %v", after, want)

@@ -38,6 +38,7 @@ type message struct {
 	Answers  uint64 `codec:"2,answers"`  // in an answer, that number; otherwise 0
 	Draw     uint64 `codec:"3,draw"`     // while the sender is asking too, its own question's number; otherwise 0
 	LeftMS   uint32 `codec:"4,left_ms"`  // how long its reservation lasts, or 0 for none
+	Needed   bool   `codec:"100,needed"`   // in an answer, that the asker is the last carrier that stays of one of the sender's detours
 	Unknown  codec.Unknown
 }
 
@@ -46,6 +47,7 @@ type Word struct {
 	Left    time.Duration // how long its reservation lasts
 	Draw    uint64        // not 0 while it asks for one. The lowest goes first
 	Silent  bool          // it was asked, and has not answered
+	Needed  bool          // it has a detour that only we will carry
 	Unaware bool          // its release reserves nothing, so it may have heard a yes of its own
 }
 
@@ -69,6 +71,8 @@ type Config struct {
 	Fellows func() map[cluster.OperatorID]bool
 	Knows   func(peer cluster.OperatorID) bool // whether it has announced Tag
 	Send    func(to cluster.OperatorID, frame []byte)
+	// Needs reports whether one of our links would have no carrier without a peer, beside those that may leave. It may be nil.
+	Needs func(peer cluster.OperatorID, others Words) bool
 	// TellUnaware sends our profile to a fellow that does not know Tag, and may ask for its own. See Leaving.
 	TellUnaware func(peer cluster.OperatorID, asks bool)
 }
@@ -84,11 +88,15 @@ type Book struct {
 	until  time.Duration
 	expiry *time.Timer
 	theirs map[cluster.OperatorID]time.Duration // when each reservation ends
+	askers map[cluster.OperatorID]time.Duration // until when each fellow that has asked us may yet hear a yes
 }
 
 // NewBook returns a Book with no claim.
 func NewBook(cfg Config) *Book {
-	return &Book{Config: cfg, turns: wait.NewTurns(), theirs: map[cluster.OperatorID]time.Duration{}}
+	return &Book{
+		Config: cfg, turns: wait.NewTurns(),
+		theirs: map[cluster.OperatorID]time.Duration{}, askers: map[cluster.OperatorID]time.Duration{},
+	}
 }
 
 // Reserved returns how long our reservation lasts, and those that the fellows have told us of. It asks nobody.
@@ -183,9 +191,30 @@ func (b *Book) tellAll() {
 	}
 }
 
-func (b *Book) tell(peer cluster.OperatorID, question uint64) {
+// isNeeded counts on no fellow that has asked before this one. So of the carriers that ask at once, the last is judged without
+// all the others.
+func (b *Book) isNeeded(asker cluster.OperatorID) bool {
+	if b.Needs == nil {
+		return false
+	}
 	b.mu.Lock()
-	m := message{Answers: question, LeftMS: uint32(b.left().Milliseconds())}
+	now, others := b.Monotonic(), Words{}
+	b.askers[asker] = now + mostAsks*askEvery
+	for _, claims := range []map[cluster.OperatorID]time.Duration{b.theirs, b.askers} {
+		for peer, until := range claims {
+			if until > now && peer != asker {
+				others[peer] = Word{Left: until - now}
+			}
+		}
+	}
+	b.mu.Unlock()
+	return b.Needs(asker, others)
+}
+
+func (b *Book) tell(peer cluster.OperatorID, question uint64) {
+	m := message{Answers: question, Needed: question != 0 && b.isNeeded(peer)}
+	b.mu.Lock()
+	m.LeftMS = uint32(b.left().Milliseconds())
 	if b.asking != nil {
 		m.Draw = b.asking.draw
 	}
@@ -219,10 +248,13 @@ func (b *Book) Frame(from cluster.OperatorID, frame []byte) {
 		b.tell(from, m.Question)
 		return
 	}
-	word := Word{Left: min(time.Duration(m.LeftMS)*time.Millisecond, LongestHold), Draw: m.Draw}
+	word := Word{Left: min(time.Duration(m.LeftMS)*time.Millisecond, LongestHold), Draw: m.Draw, Needed: m.Needed}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.theirs[from] = b.Monotonic() + word.Left
+	if m.Answers == 0 && m.Draw == 0 { // it has had its yes or no
+		delete(b.askers, from)
+	}
 	if b.asking != nil && m.Answers == b.asking.draw {
 		b.asking.note(from, word)
 	}

@@ -31,7 +31,7 @@ func (r *review) adviseOnStop(upcoming engine.Upcoming, absence time.Duration) S
 		return *a
 	}
 	r.weighPassingHalt(a)
-	r.weighPeers(a, upcoming, absence)
+	r.weighPeers(a, absence)
 	if r.Running {
 		last, _ := r.Chain.SlotAt(r.Now.Add(absence))
 		r.weighProposals(a, upcoming, last)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/engine"
+	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/node/profiles"
 	"github.com/splitkey/splitkey/internal/node/tracker"
@@ -52,12 +53,21 @@ func TestAPoolIsToldOnlyOfLiesInItsOwnDuties(t *testing.T) {
 func TestAValidatorThatIsNotActiveHoldsUpNoStop(t *testing.T) {
 	f := seated(t, 1)
 	f.Tracker = tracker.New(1, f.Chain)
-	for _, inactive := range []bool{false, true} {
-		upcoming := engine.Upcoming{Inactive: map[duty.ValidatorIndex]bool{0: inactive}}
-		if advice := f.review().adviseOnStop(upcoming, time.Hour); advice.CanStop != inactive {
-			t.Errorf("inactive is %v: %+v", inactive, advice)
+	f.Profiles = soundProfiles(2, 3, 4)
+	for status, want := range map[beacon.ValidatorStatus]bool{"active_exiting": false, "pending_queued": true} {
+		f.NoteStatuses(map[duty.ValidatorIndex]beacon.ValidatorStatus{0: status})
+		if advice := f.review().adviseOnStop(engine.Upcoming{}, time.Hour); advice.CanStop != want {
+			t.Errorf("%s: %+v", status, advice)
 		}
 	}
+}
+
+func soundProfiles(ids ...id) map[id]profiles.Profile {
+	all := map[id]profiles.Profile{}
+	for _, id := range ids {
+		all[id] = profiles.Profile{Sound: true}
+	}
+	return all
 }
 
 // A peer that runs v0.1.0 says nothing of its shares, and its votes can hide that it lacks one.

@@ -8,7 +8,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 )
 
-// This file is about the validators that the chain shows as exited or slashed. We keep their shares, and they need us no more.
+// This file is about the validators that the chain shows as exited or slashed. We keep their shares.
+// They need us only while they have a seat in a sync committee.
 
 // NoteStatuses takes what the chain says of our validators, other than that they are active.
 func (s *Snapshot) NoteStatuses(statuses map[duty.ValidatorIndex]beacon.ValidatorStatus) {
@@ -27,10 +28,7 @@ func (s *Snapshot) NoteStatuses(statuses map[duty.ValidatorIndex]beacon.Validato
 	slices.Sort(s.Slashed)
 }
 
-func (s Snapshot) hasEnded(index duty.ValidatorIndex) bool {
-	status := s.statuses[index]
-	return status.Exited() || status.Slashed()
-}
+func (s Snapshot) hasEnded(index duty.ValidatorIndex) bool { return s.statuses[index].Ended() }
 
 func slashed(r *review) []Concern {
 	const fix = "Tell the pool at once, and keep this folder and its log as they are. " +

@@ -33,13 +33,17 @@ func alone(r *review) []Concern {
 // peersHearNothing is the only sign that our frames go nowhere, while the peers' arrive.
 func peersHearNothing(r *review) []Concern {
 	const fix = "Look for a firewall or a proxy that drops what this machine sends, then restart the operator."
-	var reporters []p2p.ID
-	for _, id := range r.UnheardBy {
-		if !slices.Contains(r.Links.Unlinked, p2p.ID(id)) {
-			reporters = append(reporters, p2p.ID(id))
+	reporters := r.linkedAmong(r.UnheardBy)
+	return when(r.oneIsHonest(reporters), fix, "nothing that it sends arrives at %s", r.nameAll(reporters))
+}
+
+func (s Snapshot) linkedAmong(peers []cluster.OperatorID) (linked []p2p.ID) {
+	for _, id := range peers {
+		if !slices.Contains(s.Links.Unlinked, p2p.ID(id)) {
+			linked = append(linked, p2p.ID(id))
 		}
 	}
-	return when(r.oneIsHonest(reporters), fix, "nothing that it sends arrives at %s", r.nameAll(reporters))
+	return linked
 }
 
 func runsTwice(r *review) []Concern {

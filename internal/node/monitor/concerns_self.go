@@ -6,7 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/node/tracker"
 )
 
@@ -91,7 +93,21 @@ func lackingShares(r *review) []Concern {
 	const poolFix = "Restore a later backup. If there is none, run `splitkey serve` with that pool's definition, and ask the pool to refresh."
 	return slices.Concat(
 		when(r.Lacking > 0, fix, "it has no share of %d validators that their pool counts on it for", r.Lacking),
-		when(len(r.ForgottenPools) > 0, poolFix, "its peers count on it in pools that it neither serves nor has a share of: %v", r.ForgottenPools))
+		when(len(r.ForgottenPools) > 0, poolFix, "its peers count on it in pools that it neither serves nor has a share of: %v, say %s",
+			r.ForgottenPools, r.nameAll(r.reminders)))
+}
+
+// NoteUnknownPools takes the peers that name each pool of which we know nothing. Only over f linked members of one
+// committee are believed.
+func (s *Snapshot) NoteUnknownPools(witnesses map[manifest.Digest][]cluster.OperatorID) {
+	for pool, peers := range witnesses {
+		if linked := s.linkedAmong(peers); len(linked) > 1 && s.oneIsHonest(linked) {
+			s.ForgottenPools, s.reminders = append(s.ForgottenPools, pool), append(s.reminders, linked...)
+		}
+	}
+	slices.SortFunc(s.ForgottenPools, func(a, b manifest.Digest) int { return slices.Compare(a[:], b[:]) })
+	slices.Sort(s.reminders)
+	s.reminders = slices.Compact(s.reminders)
 }
 
 func needsBackup(r *review) []Concern {

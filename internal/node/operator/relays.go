@@ -45,6 +45,7 @@ func (o *operator) openForwarders() (io.Closer, error) {
 		Busy:    func() bool { return o.opened.Load() && o.links.Busy() },
 		Notes:   o.addresses,
 		Log:     o.log.Logger,
+		HasLeft: o.hasLeftPools,
 		Admits:  func(key forwarder.Key) bool { return o.logs.Lists(key) || o.logs.Admits(key) },
 	})
 	directories := o.logs.Directories()

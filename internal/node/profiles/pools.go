@@ -30,22 +30,21 @@ func (e *Exchange) SetPools(shared map[cluster.OperatorID][]manifest.Digest) {
 	e.tellAgain(func(peer cluster.OperatorID) bool { return !slices.Equal(before[peer], shared[peer]) })
 }
 
-// ForgottenPools returns the pools in which two or more peers share seats with us, and that we neither serve nor have a
-// share of.
-func (e *Exchange) ForgottenPools(served []manifest.Digest) (forgotten []manifest.Digest) {
+// UnknownPools returns the pools that we neither serve nor have a share of, each with the peers that say they share seats
+// with us there. Any of those may be lying.
+func (e *Exchange) UnknownPools(served []manifest.Digest) (witnesses map[manifest.Digest][]cluster.OperatorID) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	witness := map[manifest.Digest]cluster.OperatorID{}
 	for peer, profile := range e.peers {
 		for _, pool := range profile.Pools {
 			if e.pools == nil || slices.Contains(served, pool) || slices.Contains(e.ownPools, pool) {
 				continue
 			}
-			if first, named := witness[pool]; named && first != peer {
-				forgotten = append(forgotten, pool)
+			if witnesses == nil {
+				witnesses = map[manifest.Digest][]cluster.OperatorID{}
 			}
-			witness[pool] = peer
+			witnesses[pool] = cluster.Union(witnesses[pool], []cluster.OperatorID{peer})
 		}
 	}
-	return sortPools(forgotten)
+	return witnesses
 }

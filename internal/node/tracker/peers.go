@@ -12,6 +12,10 @@ import (
 // periodEpochs is how long one set of counts is added to. Two sets are kept: on Ethereum, the last 3 to 7 hours.
 const periodEpochs = 32
 
+// lateEpochs is how long we hold one late partial against a peer that votes promptly, if we collect none of its partials
+// meanwhile. By then a disk that is still slow has shown in the peer's own profile. A pool hears of it until we have collected one.
+const lateEpochs = 2
+
 // peerHistory holds how the peers have done. Only attestations count for absence, because every healthy member speaks unasked
 // in an attestation's first round. In a round with a leader, a Byzantine leader can make an honest member look silent.
 type peerHistory struct {
@@ -82,6 +86,8 @@ type peerCounts struct {
 	ConductCounts
 	latest Conduct
 	slot   duty.Slot // of the latest conduct
+	// recovered says that it is Late only by a duty of lateEpochs ago or more, and has voted promptly since.
+	recovered bool
 }
 
 // PeerConduct is a peer's counts and its present conduct.
@@ -153,6 +159,7 @@ func (h *peerHistory) add(e *entry, epoch duty.Epoch) {
 		if counts.latest != Late || conduct != Present || e.awaitedPartials() {
 			counts.latest, counts.slot = conduct, e.Duty.Slot
 		}
+		counts.recovered = counts.latest == Late && epoch >= h.chain.EpochOf(counts.slot)+lateEpochs
 		h.now[key] = counts
 		h.extendStreak(key, e.Duty.Validator, counts.latest)
 	}
@@ -225,6 +232,9 @@ func (h *peerHistory) conducts(pool *[32]byte) map[cluster.OperatorID]PeerConduc
 				s.Conduct = Lying
 			} else if counts.slot >= newest[key.peer] {
 				s.Conduct, newest[key.peer] = counts.latest, counts.slot
+				if counts.recovered && pool == nil {
+					s.Conduct = Present
+				}
 			}
 			conducts[key.peer] = s
 		}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/splitkey/splitkey/internal/core/engine"
 	"github.com/splitkey/splitkey/internal/eth/duty"
-	"github.com/splitkey/splitkey/internal/lab/known"
 )
 
 // Operator 4 lacks its share of validator 0, and is there on and off for validator 1.
@@ -30,7 +29,6 @@ func TestAMissingShareExplainsNoAbsenceFromAnotherValidator(t *testing.T) {
 
 // The two share one validator, and others collect its next attestations. `status --can-stop` goes by this conduct.
 func TestAPeerThatWasLateOnceIsPromptAgainWithinThreeEpochs(t *testing.T) {
-	known.Bug(t, "P2801", "it still counts as late")
 	tracker := New(1, chain)
 	stalled := signed(0, engine.MemberTrace{Heard: ms})
 	stalled.Trace.Collecting = true

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/keys/manifest"
 	"github.com/splitkey/splitkey/internal/pool/placement"
-	"github.com/splitkey/splitkey/internal/pool/survey"
 )
 
 // firstColours gives the colours out in turn: to the operators of the definition by id, and then in the order of admission.
@@ -41,17 +41,27 @@ func (p Pool) Colouring() placement.Colouring {
 }
 
 // Waves returns the waves in which the operators can stop, and has those with no seat and no admission in none.
-// They bear each validator's present members, and also those that it is to get. No folder's plan counts, so all agree.
-func (p Pool) Waves() ([]placement.Wave, placement.Colouring) {
+// They bear each committee that signs or is to sign. No folder's plan counts, so all agree.
+// signing has the oldest generation that may still sign, for each validator that has several.
+// moving counts the validators that have several such committees.
+func (p Pool) Waves(signing map[manifest.Digest]uint32) (_ []placement.Wave, _ placement.Colouring, moving int) {
 	p.Planned, p.Cheats = nil, nil
-	committees := p.Committees()
-	for v := range p.Like(func(v *validator) bool { return v.Newest() != nil && survey.HasMandate(v) }) {
-		if !slices.Equal(v.Members(), survey.Intended(v)) {
-			committees = append(committees, v.Members())
+	var committees [][]cluster.OperatorID
+	for v := range p.Log.Like(func(v *validator) bool { return !v.Freed }) {
+		if v.GivenUp && !p.Funded[v.ValidatorID] {
+			continue
+		}
+		own := v.CommitteesFrom(signing[v.ValidatorID])
+		if committees = append(committees, own...); len(own) > 1 {
+			moving++
 		}
 	}
 	operators := slices.DeleteFunc(p.withFirstColours(p.CandidatesIn(committees)), func(o placement.Operator) bool {
 		return o.Seats == 0 && !p.Log.Admitted(o.ID)
 	})
-	return placement.Waves(operators, committees)
+	waves, colouring := placement.Waves(operators, committees)
+	if moving > 0 { // no rebalancing mends a committee that is on its way out
+		colouring = p.Colouring()
+	}
+	return waves, colouring, moving
 }

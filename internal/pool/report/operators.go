@@ -35,6 +35,8 @@ type SharedCauses struct {
 type Waves struct {
 	Waves   []Wave              `json:"waves"`
 	Colours placement.Colouring `json:"colours"`
+	// Moving counts the validators whose former and next members the waves both bear.
+	Moving int `json:"moving,omitempty"`
 }
 
 // Wave is operators that can stop together.

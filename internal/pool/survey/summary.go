@@ -44,6 +44,24 @@ func (k *Key) Summary(log *poolstate.State, present duty.Epoch) report.Validator
 	return s
 }
 
+// Signing returns the oldest generation that may still sign. The validator may have left.
+func (k *Key) Signing(present duty.Epoch) uint32 {
+	number := k.begun()
+	if k.Stopped() && k.Last() > 0 { // a stop has no members to name its epoch, so its leavers count until they have erased
+		former := k.Generation(k.Last() - 1)
+		holders := slices.DeleteFunc(slices.Clone(former.Members), func(id cluster.OperatorID) bool {
+			return k.Holdings[id] == nil || len(k.Holdings[id].Shares) == 0
+		})
+		if number = min(number, k.Last()-1); len(holders) <= cluster.Tolerated(len(former.Members)) && present >= k.Newest().FirstEpoch {
+			return k.Last()
+		}
+	}
+	for number > 0 && present < k.firstEpochOf(number) {
+		number--
+	}
+	return number
+}
+
 // heldUntil returns the epoch until which over f members keep to a history. A reorg may have dropped that from the log.
 func (k *Key) heldUntil(members []cluster.OperatorID) duty.Epoch {
 	var named []duty.Epoch

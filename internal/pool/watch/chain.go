@@ -22,6 +22,8 @@ type Registry struct {
 	Head     duty.Slot
 	Accounts map[tbls.PublicKey]*Account // nil for a key that was looked up, and has no account
 	Deposits DepositQueue
+	// SyncSeats has those that have exited or been slashed, and still sit in a sync committee.
+	SyncSeats map[duty.ValidatorIndex]bool
 }
 
 // Account is as much of a validator's entry in the head state as the watch needs.
@@ -84,7 +86,14 @@ func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Durat
 		return err
 	}
 	deposits := readDepositQueue(ctx, c.node, accounts, chain.EpochOf(head), chain.GenesisForkVersion, c.last.Deposits)
-	c.last = Registry{Read: time.Now(), Head: head, Accounts: accounts, Deposits: deposits}
+	var ended []duty.ValidatorIndex
+	for _, account := range accounts {
+		if account != nil && account.Status.MayOweSyncMessages() {
+			ended = append(ended, account.Index)
+		}
+	}
+	seats, _ := c.node.SyncSeats(ctx, chain, chain.EpochOf(head), ended) // which has them all, if the node does not tell
+	c.last = Registry{Read: time.Now(), Head: head, Accounts: accounts, Deposits: deposits, SyncSeats: seats}
 	c.countBlocks(ctx, chain, first, blocks)
 	return nil
 }

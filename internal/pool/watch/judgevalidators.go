@@ -79,7 +79,7 @@ func (j *judge) judgeValidator(v *Validator, logged *report.ValidatorSummary, ac
 	v.Ready = members.with(harmless).count()
 	v.Signing = members.signing()
 	isBeingMade := j.isBeingMade(v, logged, members)
-	if v.Status == Exited || v.Status == Slashed {
+	if (v.Status == Exited || v.Status == Slashed) && !j.Registry.SyncSeats[account.Index] {
 		v.Signing = Ended
 	} else if isBeingMade || v.Status.isBeforeDuties() && slices.ContainsFunc(members, place.isChecking) {
 		v.Signing = New // an import's check cannot end before the validator is active

@@ -80,7 +80,7 @@ const (
 	Brink   Signing = "brink"   // it can sign, but cannot be shown to survive one more failure
 	Safe    Signing = "safe"
 	New     Signing = "new"   // it need not sign yet: its key is still being made, or was imported before it is active
-	Ended   Signing = "ended" // it has exited or been slashed, and need never sign again
+	Ended   Signing = "ended" // it has exited or been slashed, has no seat in a sync committee, and need never sign again
 )
 
 // Signings lists those states, worst first.
