@@ -38,7 +38,7 @@ type message struct {
 	Answers  uint64 `codec:"2,answers"`  // in an answer, that number; otherwise 0
 	Draw     uint64 `codec:"3,draw"`     // while the sender is asking too, its own question's number; otherwise 0
 	LeftMS   uint32 `codec:"4,left_ms"`  // how long its reservation lasts, or 0 for none
-	Needed   bool   `codec:"100,needed"`   // in an answer, that the asker is the last carrier that stays of one of the sender's detours
+	Needed   bool   `codec:"100,needed"` // in an answer, that the asker is the last carrier that stays of one of the sender's detours
 	Unknown  codec.Unknown
 }
 
