@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"io"
 
 	"github.com/splitkey/splitkey/internal/base/disk"
@@ -33,7 +32,7 @@ func newUnderstudy(dir string, config Config) *operator {
 }
 
 func (o *operator) rehearse(unlock Unlock) (Rehearsal, error) {
-	if err := cmp.Or(CheckDowntime(o.dir), checkNoLogIsOrphaned(o.dir)); err != nil {
+	if err := CheckDowntime(o.dir); err != nil {
 		return Rehearsal{}, err
 	}
 	password, err := o.prepare(unlock)

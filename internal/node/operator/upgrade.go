@@ -28,7 +28,7 @@ func CheckUpgrade(ctx context.Context, dir string, config Config, unlock Unlock,
 	if err != nil && !errors.Is(err, ErrVaultUnchecked) {
 		return err
 	}
-	if err := cmp.Or(checkFolder(dir), config.TryPorts(o.seams.Sockets, dir, held...)); err != nil {
+	if err := cmp.Or(checkFolder(dir), checkNoLogIsOrphaned(dir), config.TryPorts(o.seams.Sockets, dir, held...)); err != nil {
 		return err
 	}
 	if found.LostDefinitions > running.LostDefinitions { // a worker that counts them checks them too, and v0.3.1 does neither
