@@ -36,4 +36,4 @@ A second reader (a model that did not write them) read each diff.
 | `rehearsal_test.go` | A fork that only the fallback dates is a failure | stricter |
 | `stamps_test.go` | It also asserts that a failed TPM is stuck | stricter |
 | The mutants `migrate-ignores-votes` and `restart-stops-an-unmigrated-pool` | They follow their moved lines | the same |
-| `mark_test.go` | v0.4.0's folder is closed to earlier releases from its first opening | MARKREADER |
+| `mark_test.go` | v0.4.0's folder is closed to earlier releases from its first opening | as strict |
