@@ -10,6 +10,6 @@
 
 **Fix.** The sender notes each new hot key, revocation and cancellation in `notices.json` before a node sees it. Each command that may send first lands those that the head lacks, or fails and names them. With `--transactions` it exports them first. A command that only reads warns, also in its JSON. The note goes once the notice is final. See [the decision](../decisions/notices-come-first.md).
 
-**Cost.** One more file. While such a notice cannot land, as with gas over the limit, the folder's other changes and the API's jobs fail. An exit that the guardian signs is still made, and its command then fails.
+**Cost.** One more file. While such a notice cannot land, as with gas over the limit, the folder's other changes and the API's jobs fail. An exit that takes no gas is still made, with a warning: [P3314](P3314.md).
 
 **Test.** `TestAnInterruptedNoticeLandsWhateverCommandFollows` and `TestEachCommandSaysThatANoticeCannotLand`.

@@ -70,6 +70,7 @@ func TestEachCommandSaysThatANoticeCannotLand(t *testing.T) {
 		t.Ledger.SetBaseFee(wallet.DefaultMaxGasPrice)
 		t.expect(row{line: planOne, code: cli.Failed}, "a new hot key, and THAT HAS NOT LANDED")
 		t.expect(row{line: "delegations", want: []string{"unread.#=1"}}, "THAT HAS NOT LANDED")
+		t.expect(row{line: "request exit --all", want: []string{"transactions=2", "unread.#=1"}}, "THAT HAS NOT LANDED")
 		t.Ledger.SetBaseFee(wallet.Gwei)
 		if got := t.run(planOne, false); got.code != "" || strings.Contains(got.text, "NOT LANDED") {
 			t.T.Error(got.text)

@@ -13,6 +13,8 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/keys/mandate"
 	"github.com/splitkey/splitkey/internal/keys/manifest"
+	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/survey"
@@ -105,21 +107,18 @@ func (c *command) checkPlanIsOurs(stored []mandate.NewKey) error {
 
 // fundedElsewhere returns those of some validators that a delegated key has ordered, and whose first deposit this folder
 // has not written. A thief can put its own key on the chain for one ether.
-func (c *command) fundedElsewhere(validators []*validator) ([]*validator, error) {
+func fundedElsewhere(f *folder.Folder, validators []*validator) []*validator {
 	if validators = filter(validators, (*validator).ByDelegate); len(validators) == 0 {
-		return nil, nil
+		return nil
 	}
-	if err := c.openLedger(); err != nil {
-		return nil, err
-	}
-	here, err := c.ledger.KeysHere()
-	return filter(validators, func(v *validator) bool { return !here[v.PublicKey] }), err
+	here := deposits.KeysHere(f)
+	return filter(validators, func(v *validator) bool { return !here[v.PublicKey] })
 }
 
 func (c *command) checkFundedHere(validators []*validator) error {
-	foreign, err := c.fundedElsewhere(validators)
-	if err != nil || len(foreign) == 0 {
-		return err
+	foreign := fundedElsewhere(c.folder, validators)
+	if len(foreign) == 0 {
+		return nil
 	}
 	return fmt.Errorf("a delegated key has ordered validator %v, and this folder has not written its first deposit. "+
 		"It may be a thief's, so name the validators that you mean; no deposit was written", foreign[0].PublicKey)

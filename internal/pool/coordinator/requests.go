@@ -49,12 +49,12 @@ func (p *Pool) ConfirmedStaking(ctx context.Context) ([]requests.Validator, erro
 		return nil, err
 	}
 	all, err := p.staking(keys, seats, custodies)
-	foreign, unread := (&command{Pool: p}).fundedElsewhere(p.State().InOrder())
+	foreign := fundedElsewhere(p.folder, p.State().InOrder())
 	places := placesOf(keysOf(foreign))
 	for i := range all {
 		_, all[i].MayBeAThiefs = places[all[i].Key]
 	}
-	return all, cmp.Or(err, unread)
+	return all, err
 }
 
 // Staking is ConfirmedStaking for a summary that is at hand. Before Izar it asks only about this folder's leanXMSS keys.

@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
+	"github.com/splitkey/splitkey/internal/pool/deposits"
 	"github.com/splitkey/splitkey/internal/pool/folder"
 )
 
@@ -56,5 +58,16 @@ func TestATopUpOfAllFundsNoKeyOfAThiefThatSharesTheStore(t *testing.T) {
 			stolen[0].PublicKey: {Status: "pending_initialized", Credentials: stolen[0].Credentials},
 		}}
 		w.refused("may be a thief's", lastError(w.pool.TopUp(w.Context(), nil, deposit.GweiPerEther)))
+	})
+}
+
+func TestADamagedFileOfDepositsCostsOnlyItsOwnKeys(t *testing.T) {
+	inWorld(t, 4, func(w *world) {
+		w.delegate(delegation(10, 0))
+		w.createOnce("old", 1)
+		later := w.createOnce("later", 1)[0]
+		w.reopen()
+		w.ok(os.Truncate(w.path("pool", folder.DepositsDir, "1", "deposit_data.json"), 0))
+		w.equal("the keys that the folder vouches for", deposits.KeysHere(w.pool.Folder()), map[tbls.PublicKey]bool{later.PublicKey: true})
 	})
 }

@@ -41,6 +41,7 @@ func TestNoLineOfAListIsDroppedOrMisreadInSilence(t *testing.T) {
 		`{"validators": [{"pubkey": "0xKA"}], "more": [{"pubkey": "0xKB"}]}`:    "a field that we do not know",
 		`[{"index": 0, "bls": "0xKA"}]`:                                         "a field that we do not know",
 		`[{"index": 0, "pubkey": "0xKA"}, {"index": 1, "pubkey": null}]`:        "validator 2 of its JSON has no public key",
+		`{"distributed_validators": [{"distributed_public_key": "0xKA"}], "node_signatures": ["0x` + strings.Repeat("ab", 65) + `"], "fork": "0x1234"}`: "A",
 		`["1,234"]`: "validator 1 of its JSON",
 	} {
 		all, err := Validators([]byte(expand(text)))

@@ -70,6 +70,7 @@ func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 
 var (
 	hexDigits = regexp.MustCompile(`[0-9a-fA-F]{41,}|0[xX][0-9a-fA-F]{4,}`)
+	wholeKey  = regexp.MustCompile(`"(0[xX])?[0-9a-fA-F]{96}"`) // in JSON
 	number    = regexp.MustCompile(`\b\d+\b`)
 	cellMarks = regexp.MustCompile(`[^,;\t"\n]+`)
 
@@ -82,7 +83,7 @@ var (
 func holdsKey(text string) bool {
 	for at := hexDigits.FindStringIndex(text); at != nil; at = hexDigits.FindStringIndex(text) {
 		digits := len(strings.TrimPrefix(strings.ToLower(text[at[0]:at[1]]), "0x"))
-		if digits != 8 && digits != 40 && digits != 64 && digits < 192 {
+		if digits != 8 && digits != 40 && digits != 64 && digits < 128 {
 			return true
 		}
 		text = text[at[1]:]

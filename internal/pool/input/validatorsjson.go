@@ -121,7 +121,7 @@ func (j *jsonList) addDocument(document json.RawMessage) error {
 		case value[0] == '{' && name == "data":
 			err = j.add(value)
 		default:
-			hasUnreadKey = hasUnreadKey || holdsKey(string(value))
+			hasUnreadKey = hasUnreadKey || wholeKey.Match(value)
 		}
 		if err != nil {
 			return err

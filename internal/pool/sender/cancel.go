@@ -21,10 +21,11 @@ func SayCancelled(count int) string {
 }
 
 // CancelPassedOver sees to it that no transaction of an earlier command lands after this one has planned without it.
-// It returns how many it has cancelled.
+// It returns how many it has cancelled. That is none while one may carry a notice: a command that has needed no gas, such
+// as an exit, must not wait for that, and only warns.
 func (s *Sender) CancelPassedOver(ctx context.Context) (cancelled int, _ error) {
-	if _, err := s.LandNotices(ctx); err != nil {
-		return 0, err
+	if isWaiting := s.CheckNotices() != nil; isWaiting {
+		return 0, nil
 	}
 	payer, err := s.Wallet()
 	if err != nil {
@@ -49,9 +50,9 @@ func (s *Sender) CancelPassedOver(ctx context.Context) (cancelled int, _ error) 
 }
 
 // cancelBeforeExport keeps both wallets from paying for one order. Its failure must stop no export, which is how a pool
-// does without its payer. A notice that is exported keeps its first transaction too: to land twice does it no harm.
+// does without its payer.
 func (s *Sender) cancelBeforeExport(ctx context.Context) (cancelled int, _ error) {
-	if s.wallet == nil || !s.wallet.HasCaughtUp() || !s.hasLandedNotices {
+	if s.wallet == nil || !s.wallet.HasCaughtUp() {
 		return 0, nil
 	}
 	ctx, stop := context.WithTimeout(ctx, slotsToCancel*s.slotLength())

@@ -24,6 +24,14 @@ type Registry struct {
 	Deposits DepositQueue
 	// SyncSeats has those that have exited or been slashed, and still sit in a sync committee.
 	SyncSeats map[duty.ValidatorIndex]bool
+
+	stops map[tbls.PublicKey]duty.Epoch // see Roster.stopsAfter
+}
+
+// signsFor is false from the epoch in which a key's stop takes effect.
+func (r *Registry) signsFor(key tbls.PublicKey, epoch duty.Epoch) bool {
+	end, isStopped := r.stops[key]
+	return !isStopped || epoch < end
 }
 
 // Account is as much of a validator's entry in the head state as the watch needs.
@@ -81,7 +89,8 @@ func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Durat
 	if head+duty.Slot(chain.SlotsPerEpoch) < slot {
 		return fmt.Errorf("the beacon node's head is of slot %d, and this is slot %d", head, slot)
 	}
-	accounts, err := c.readAccounts(ctx, r.keys(), chain.EpochOf(head))
+	stops := r.stopsAfter(max(first, 1) - 1) // an epoch's votes are counted two epochs later, by a head that may lag
+	accounts, err := c.readAccounts(ctx, slices.AppendSeq(r.keys(), maps.Keys(stops)), chain.EpochOf(head))
 	if err != nil {
 		return err
 	}
@@ -93,7 +102,7 @@ func (c *chainReader) update(ctx context.Context, r *Roster, patience time.Durat
 		}
 	}
 	seats, _ := c.node.SyncSeats(ctx, chain, chain.EpochOf(head), ended) // which has them all, if the node does not tell
-	c.last = Registry{Read: time.Now(), Head: head, Accounts: accounts, Deposits: deposits, SyncSeats: seats}
+	c.last = Registry{Read: time.Now(), Head: head, Accounts: accounts, Deposits: deposits, SyncSeats: seats, stops: stops}
 	c.countBlocks(ctx, chain, first, blocks)
 	return nil
 }
@@ -215,7 +224,7 @@ func (c *chainReader) countBlocks(ctx context.Context, chain *duty.Chain, first 
 		count := new(Blocks)
 		for _, d := range owed {
 			switch fate := beacon.FateOf(d, blocks); {
-			case d.Slot == 0 || d.Slot > head:
+			case d.Slot == 0 || d.Slot > head || len(c.last.stops) > 0 && !c.last.signsFor(ours().lookUp(d.Validator).PublicKey, epoch):
 			case fate == beacon.Missed:
 				count.Missed = append(count.Missed, MissedBlock{Slot: d.Slot, Validator: d.Validator})
 			case fate == beacon.Proposed:

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -132,6 +133,18 @@ func (r *Roster) keys() []tbls.PublicKey {
 		keys[i] = r.Validators[i].PublicKey
 	}
 	return keys
+}
+
+// stopsAfter returns the stopped keys for which the pool may have signed in an epoch or later, each with the first
+// epoch in which it does not.
+func (r *Roster) stopsAfter(epoch duty.Epoch) map[tbls.PublicKey]duty.Epoch {
+	stops := map[tbls.PublicKey]duty.Epoch{}
+	for _, v := range r.Departed {
+		if end := cmp.Or(v.StopsAt, ^duty.Epoch(0)); !v.Freed && end > epoch {
+			stops[v.PublicKey] = end
+		}
+	}
+	return stops
 }
 
 // mayBeBehind reports whether the log may have records that we have not seen.

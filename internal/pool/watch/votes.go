@@ -44,8 +44,8 @@ func readEarnings(
 	}
 	// A node answers for a validator that owed no vote as well, with zeros or with a slashed one's penalties.
 	var owing []duty.ValidatorIndex
-	for _, account := range registry.Accounts {
-		if account == nil {
+	for key, account := range registry.Accounts {
+		if account == nil || !registry.signsFor(key, epoch) {
 			continue
 		}
 		if !account.Slashed && account.Activation <= epoch && epoch < account.Exit {
