@@ -8,7 +8,7 @@
 
 **Cause.** A validator's terms were split, and its account's owner asked for, only where it had a fee recipient of its own.
 
-**Fix.** The flags are known before the terms are split, and a customer's account counts as such in every term.
+**Fix.** The flags are known before the terms are split, and an account with a customer's name counts as that customer's in every term. A first form did so for the flag with no name too, which charged every customer for a former account of the pool: bare-customers-account-underpays-others.
 
 **Cost.** Such a report reads the single epochs around each change of the pool's fee recipient, once.
 

@@ -66,23 +66,38 @@ func TestPayoutsTakeOffACustomersAccountThatThePoolsPolicyHasNamed(t *testing.T)
 			_, err := p.SetPolicy(ctx, 0, func(policy *manifest.Policy) { policy.FeeRecipient = named })
 			return &report.Outcome{}, err
 		})
+		(&poolHistory{Network: n}).applySettings(fmt.Sprintf("pubkey,customer\n%v,acme", n.Pool.Keys()[0]), nil)
 		n.RunTo(71)
 		p, node := n.Pool.Onlooker()
 		defer func() { must(0, p.Close()) }()
-		keeper := accounts.Open(n.T.TempDir(), p, node)
-		keeper.Owners.Customers = []duty.Address{named}
-		must(0, keeper.Learn(must(p.Look(n.T.Context()))))
-		r := must(keeper.Report(n.T.Context(), accounts.Query{By: accounts.ByCustomer, From: new(epochAt(n, 0))}))
+		dir := n.T.TempDir()
+		reportWith := func(owners accounts.Owners) *accounts.Report {
+			keeper := accounts.Open(dir, p, node)
+			keeper.Owners = owners
+			must(0, keeper.Learn(must(p.Look(n.T.Context()))))
+			r := must(keeper.Report(n.T.Context(), accounts.Query{By: accounts.ByCustomer, From: new(epochAt(n, 0))}))
+			r.Owners = owners
+			return r
+		}
+		r := reportWith(accounts.Owners{Named: map[duty.Address]string{named: "acme"}})
 		var direct int64
 		for _, p := range must(n.Lab.Books(n.T.Context(), r.From, r.To)).Proposals {
 			if p.FeeRecipient == named {
 				direct += new(big.Int).Div(p.Wei, big.NewInt(1e9)).Int64()
 			}
 		}
-		r.Owners = keeper.Owners
-		if due := must(r.Payouts(accounts.Fees{})).Rows[0]; direct == 0 || direct == r.Total.Figures.Execution() || due.OwnRecipient != direct {
-			n.T.Errorf("the chain has sent the customer %d gwei; the payouts have %+v", direct, due)
+		expect := func(r *accounts.Report, acmes int64) {
+			for _, due := range must(r.Payouts(accounts.Fees{})).Rows {
+				if want := map[string]int64{"acme": acmes}[due.Name]; due.OwnRecipient != want {
+					n.T.Errorf("the payouts have %+v, and should take off %d gwei", due, want)
+				}
+			}
 		}
+		if direct == 0 || direct == r.Total.Figures.Execution() {
+			n.T.Fatal("the account has got no fees, or all")
+		}
+		expect(r, direct)
+		expect(reportWith(accounts.Owners{Customers: []duty.Address{named}}), 0)
 	})
 }
 

@@ -29,9 +29,11 @@ type Owners struct {
 	NoneBackdated bool
 }
 
+// isCustomers is true for an account that is one customer's even while the pool's policy names it. One of Customers is not:
+// each validator has paid it then, and it cannot have been every customer's at once.
 func (o Owners) isCustomers(account duty.Address) bool {
 	_, isNamed := o.Named[account]
-	return isNamed || slices.Contains(o.Customers, account)
+	return isNamed
 }
 
 // ErrUnknownOwner says that the payouts would have to guess whose account has got some fees.
