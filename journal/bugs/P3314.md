@@ -12,4 +12,4 @@
 
 **Cost.** While a notice waits, such a command cancels no other transaction either.
 
-**Test.** `TestNoLineOfAListIsDroppedOrMisreadInSilence`, `TestEachCommandSaysThatANoticeCannotLand` and `TestADamagedFileOfDepositsCostsOnlyItsOwnKeys`.
+**Test.** `TestNoLineOfAListIsDroppedOrMisreadInSilence`, `TestANoticeThatCannotLandHoldsUpNoRequestToExit` and `TestADamagedFileOfDepositsCostsOnlyItsOwnKeys`.

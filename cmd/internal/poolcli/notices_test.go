@@ -70,12 +70,23 @@ func TestEachCommandSaysThatANoticeCannotLand(t *testing.T) {
 		t.Ledger.SetBaseFee(wallet.DefaultMaxGasPrice)
 		t.expect(row{line: planOne, code: cli.Failed}, "a new hot key, and THAT HAS NOT LANDED")
 		t.expect(row{line: "delegations", want: []string{"unread.#=1"}}, "THAT HAS NOT LANDED")
-		t.expect(row{line: "request exit --all", want: []string{"transactions=2", "unread.#=1"}}, "THAT HAS NOT LANDED")
 		t.Ledger.SetBaseFee(wallet.Gwei)
 		if got := t.run(planOne, false); got.code != "" || strings.Contains(got.text, "NOT LANDED") {
 			t.T.Error(got.text)
 		}
 		must(0, os.WriteFile(filepath.Join(t.Pool.Dir, "notices.json"), []byte("damaged"), 0o600))
 		t.expect(row{line: "resume", code: cli.Failed}, "MAY NOT HAVE LANDED")
+	})
+}
+
+func TestANoticeThatCannotLandHoldsUpNoRequestToExit(t *testing.T) {
+	tier.Slow(t)
+	withTableIn(t, "gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0", func(t *table) {
+		t.RunTo(2 * slotsPerEpoch)
+		t.run("hot-key GUARDIAN", true)
+		t.Ledger.SetBaseFee(wallet.DefaultMaxGasPrice)
+		t.expect(row{line: "request exit --all", want: []string{"transactions=2", "unread.#=1"}}, "THAT HAS NOT LANDED")
+		t.Ledger.SetBaseFee(wallet.Gwei)
+		t.RunFor(3 * t.Chain.SlotLength)
 	})
 }
