@@ -4,7 +4,7 @@ What was checked of [P3300](../bugs/P3300.md) to [P3314](../bugs/P3314.md), [W14
 
 ## Reruns
 
-Each case that those files name passed once on real processes, and once with its control, but for json-list-names-other-validators, whose script we do not have. RERUNS
+Each case that those files name passed once on real processes, and once with its control, but for json-list-names-other-validators, whose script we do not have.
 
 Each new test failed on v0.4.0's code, or for P3313 and P3314 on the code before their fixes, but for these:
 
