@@ -10,6 +10,8 @@
 
 **Fix.** An unproven start is stamped only once 2f members of a committee have told their clocks, and with the epoch in which they put it.
 
+**What is left.** One committee's word counts for the whole process, or else another pool's liars could deny every stamp. So 2f members of any one committee that are as far behind, or lie, bring the bug back for the others.
+
 **Cost.** An operator that has met no such members since an unproven start has no stamp, so its next start is not proven either.
 
 **Test.** `TestAStartThatThePeersPutInALaterEpochIsTakenForOneInThat`, and `TestOnePeerCannotRaiseTheDoubtEpoch`.

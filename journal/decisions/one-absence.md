@@ -13,9 +13,11 @@ Links carry nothing while no duty is due, so the contact needs a frame of its ow
 | A fresh block | Not built. A cut of the operator's port alone would go unnoticed |
 | 2f members of a committee | Not built. A restart beside a dead member would make the healthy two absent, and an even partition all four |
 | A peer, and our node or that peer's, within 2 s | Built first. The 86 fault scenarios landed 9,897 of 10,339 possible duties, against 9,935. Three scenarios failed: `own-blocks` (20 of 40), `back-long-before-the-beacon` (17 of 25) and `cut-off-then-restart` (163 of 387) |
-| **The same, with two slots of grace if our node answers, and no node needed by a whole committee** | Taken. Those three pass unchanged. With one slot, `found/lagging-node-plans-alone` landed 167 of 207 |
+| The same, with two slots of grace if our node answers, and no node needed by a whole committee | Built next. Those three pass unchanged. With one slot, `found/lagging-node-plans-alone` landed 167 of 207. But slow nodes and blips of 3 s cost epochs: [M3010](../bugs/M3010.md) |
+| 2f members need no node at all | Not built. It is the site of quick-failback-votes-twice |
+| **The same as before, but a contact within its own slot costs that slot at most, and nothing if 2f members have answered** | Taken |
 
-The last two differ in what they leave open: [S3003](../bugs/S3003.md). The three scenarios ask only for what the scenario format promises, and the last has a cut of one member. To be strict instead, set `grace` to zero in `expectContactIn`, and drop `byAll` in `takeHail`.
+[S3003](../bugs/S3003.md) has what each step leaves open. The three scenarios ask only for what the scenario format promises, and the last has a cut of one member. To be strict instead, set `grace` to zero in `expectContactIn`, and `inSlot` to false, and let no answer be `Enough` without a node.
 
 For the hang, the credit of two seconds is simply dropped. The rival, that no unproven start owns an epoch which begins within two seconds, fails both `restart-in-last-slot` scenarios and binds no copy of an earlier release.
 

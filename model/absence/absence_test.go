@@ -4,7 +4,8 @@
 // cut off keeps its own node, or a peer at its site, or neither. The search fails if both write a plan for one epoch, sign in
 // one slot, or use one leanXMSS leaf. model/keeper and model/xmss show that the rest follows.
 //
-// A slot has two moments. At the first, each process that runs is heard or is not: the two seconds that it may take are left out.
+// A slot has two moments. At the first, each process that runs is heard or is not: the two seconds that it may take are left out,
+// and so is the rest of that slot, which the answers of 2f members give.
 // The grace lasts to the end of its epoch, which is longer than in the code.
 // Words on the leaf are free, as in model/notes, and no duty is booked.
 package absence
@@ -21,18 +22,20 @@ type flaw string
 const (
 	none flaw = "the rules"
 
-	credit       flaw = "a stamp holds for the epoch of the moment after the worker was heard"
-	nodeIsEnough flaw = "our own node's answer is a contact"
-	peerIsEnough flaw = "a peer with no node is a contact"
-	plansUnheard flaw = "an absent process writes plans"
-	noStart      flaw = "the end of an absence is no start"
-	holdsUnheard flaw = "a worker that runs holds its epoch, heard or not"
-	waitIsFree   flaw = "a new worker owes no contact until the next slot"
-	keepsLeaves  flaw = "noted leaves outlast a cut"
-	graceRunsOn  flaw = "the grace lasts into the next epoch"
+	credit          flaw = "a stamp holds for the epoch of the moment after the worker was heard"
+	nodeIsEnough    flaw = "our own node's answer is a contact"
+	peerIsEnough    flaw = "a peer with no node is a contact"
+	plansUnheard    flaw = "an absent process writes plans"
+	noStart         flaw = "the end of an absence is no start"
+	holdsUnheard    flaw = "a worker that runs holds its epoch, heard or not"
+	waitIsFree      flaw = "a new worker owes no contact until the next slot"
+	keepsLeaves     flaw = "noted leaves outlast a cut"
+	signsLate       flaw = "a process signs in a slot in which its contact was late"
+	lateForTwoSlots flaw = "a contact in the next slot is no start either"
+	graceRunsOn     flaw = "the grace lasts into the next epoch"
 
 	// Without this, the search launches no copy that owns an epoch in whose first slot its original's grace begins.
-	quickFailover flaw = "ASSUMPTION: a copy is launched in the slot in which its original, with its node, was last heard"
+	quickFailover flaw = "ASSUMPTION: a copy is launched in the slot in which its original was last heard"
 )
 
 const (
@@ -47,8 +50,10 @@ type machine struct {
 	planned        int8 // the last epoch on its disk
 	held           int8 // by its keeper
 	heardIn        int8 // the slot of the last contact
+	late           bool // for the contact of graceIn, which has yet to come
+	satOut         int8 // the last slot in which the contact was late
 	cutOff, absent bool
-	graceIn        int8 // the slot in which it may still plan, although it is cut off
+	graceIn        int8 // the last slot in which it may plan although it is unheard, of those that begin its grace
 	confirmed      int8 // the last slot that its node has confirmed since its start
 	hasLeaf        bool
 }
@@ -72,11 +77,12 @@ type rules struct {
 
 // start is any start. away says that the keeper, if it still has its stamp, knows of an absence.
 func (r rules) start(s *state, m *machine, hasStamp, away bool) {
-	m.hasLeaf = m.hasLeaf && s.slot() <= m.confirmed+1 && (!m.cutOff || r.flaw == keepsLeaves)
+	m.hasLeaf = m.hasLeaf && s.slot() <= m.confirmed+1 && (!m.cutOff && !m.late || r.flaw == keepsLeaves)
 	proven := hasStamp && (!away || s.epoch() <= m.held)
 	if m.startSlot = s.slot(); !proven || r.izar {
 		m.owns = s.epoch() + 1
 	}
+	m.late = false
 	m.launched, m.hung, m.cutOff, m.absent, m.confirmed, m.graceIn = true, false, false, false, never, never
 }
 
@@ -84,7 +90,7 @@ func (r rules) hear(s *state, m *machine) {
 	if m.cutOff && r.flaw != noStart {
 		r.start(s, m, true, m.absent)
 	}
-	m.cutOff, m.absent, m.heardIn, m.held = false, false, s.slot(), s.epoch()
+	m.late, m.cutOff, m.absent, m.heardIn, m.held = false, false, false, s.slot(), s.epoch()
 }
 
 // owe has a contact fall due. A process that is not reachable has its node, or a peer, or neither.
@@ -93,7 +99,11 @@ func (r rules) owe(s *state, i int8, hasNode, hasPeer, slotBegins bool) {
 	switch {
 	case s.reachable == i || hasNode && r.flaw == nodeIsEnough || hasPeer && r.flaw == peerIsEnough:
 		r.hear(s, m)
-	case hasNode && slotBegins && (!m.cutOff || !m.absent && (s.slot()%slots != 0 || r.flaw == graceRunsOn)):
+	case slotBegins && !m.cutOff && (!m.late || r.flaw == lateForTwoSlots):
+		if m.late, m.graceIn = true, s.slot(); r.flaw != signsLate {
+			m.satOut = s.slot()
+		}
+	case hasNode && slotBegins && !m.absent && (s.slot()%slots != 0 || r.flaw == graceRunsOn):
 		m.cutOff, m.graceIn = true, s.slot()
 	default:
 		m.cutOff, m.absent = true, true
@@ -111,7 +121,7 @@ func (r rules) steps(from state, next func(string, state)) {
 	for i := range int8(3) {
 		if s := from; i != s.reachable {
 			s.reachable = i
-			if i < 2 && s.m[i].cutOff && !s.m[i].hung {
+			if i < 2 && (s.m[i].cutOff || s.m[i].late) && !s.m[i].hung {
 				r.hear(&s, &s.m[i])
 			}
 			next([]string{"only 0", "only 1", "neither"}[i]+" is reachable", s)
@@ -163,6 +173,7 @@ func (s *state) tidy(izar bool) {
 		forget(&m.held, s.epoch())
 		forget(&m.heardIn, s.slot())
 		forget(&m.graceIn, s.slot())
+		forget(&m.satOut, s.slot())
 		forget(&m.startSlot, s.slot()-1)
 		if forget(&m.confirmed, s.slot()-1); !izar {
 			m.confirmed = never
@@ -188,14 +199,14 @@ func (r rules) machineSteps(s state, i int8, try func(string, func(*state, *mach
 		return
 	}
 	try("hangs", func(s *state, m *machine) {
-		if m.hung = true; r.flaw == credit && !m.cutOff {
+		if m.hung = true; r.flaw == credit && !m.cutOff && !m.late {
 			m.held = (s.t + 1) / moments / slots
 		}
 	})
 	if mayPlan := !m.absent || r.flaw == plansUnheard; mayPlan && s.epoch() >= m.owns && s.epoch() > m.planned {
 		try("plans", func(s *state, m *machine) { s.planners, m.planned = s.planners|1<<i, s.epoch() })
 	}
-	if s.reachable != i || m.cutOff || s.slot() <= m.startSlot {
+	if s.reachable != i || m.cutOff || s.slot() <= max(m.startSlot, m.satOut) {
 		return
 	}
 	try("signs", func(s *state, _ *machine) { s.signers |= 1 << i })
@@ -210,8 +221,8 @@ func (r rules) machineSteps(s state, i int8, try func(string, func(*state, *mach
 func survey(izar bool) func(flaw) (int, string) {
 	return func(f flaw) (int, string) {
 		first := state{m: [2]machine{
-			{launched: true, planned: never, startSlot: never, graceIn: never, hasLeaf: izar},
-			{heardIn: never, graceIn: never},
+			{launched: true, planned: never, satOut: never, startSlot: never, graceIn: never, hasLeaf: izar},
+			{heardIn: never, satOut: never, graceIn: never},
 		}}
 		return search.All(first, rules{f, izar}.steps, func(s state) bool { return s.planners == 3 || s.signers == 3 || s.leafUsers == 3 })
 	}
@@ -220,10 +231,10 @@ func survey(izar bool) func(flaw) (int, string) {
 func TestNoTwoMachinesPlanAnEpochOrSignInASlot(t *testing.T) {
 	t.Parallel()
 	search.Check(t, survey(false), none,
-		credit, nodeIsEnough, peerIsEnough, plansUnheard, noStart, holdsUnheard, waitIsFree, graceRunsOn, quickFailover)
+		credit, nodeIsEnough, peerIsEnough, plansUnheard, noStart, holdsUnheard, waitIsFree, signsLate, graceRunsOn, quickFailover)
 }
 
 func TestUnderIzarNoTwoMachinesUseALeaf(t *testing.T) {
 	t.Parallel()
-	search.Check(t, survey(true), none, keepsLeaves, nodeIsEnough, plansUnheard, noStart)
+	search.Check(t, survey(true), none, keepsLeaves, lateForTwoSlots, nodeIsEnough, plansUnheard, noStart)
 }

@@ -16,30 +16,54 @@ const (
 	graceSlots = 2
 	// hailPause spaces the hails that have no answer yet.
 	hailPause = 250 * time.Millisecond
-	// overduePause is shorter, since the contact will be a start, and a later start can cost a further slot.
-	overduePause = 100 * time.Millisecond
+	// longestTrip is the slowest round trip that is allowed for, beside CopyDelay.
+	longestTrip = 4 * time.Second
+	// HailLife is for how long the answer to a hail counts.
+	HailLife = CopyDelay + longestTrip
 )
 
 // contact is whether anybody hears the process. It takes a peer's answer, and a beacon node: our own, or that peer's.
 // Operators of one site still hear each other while it is cut off, and a node at the site still answers.
 type contact struct {
-	awaited bool   // false if nothing hails the peers
-	edges   uint64 // how often an absence has begun or ended
+	awaited   bool          // false if nothing hails the peers
+	edges     uint64        // how often an absence has begun or ended
+	roundTrip time.Duration // of the last contact, so that a link which is always slow misses no slot
+	firstOpen duty.Slot     // the slot after the last in which the contact was late
 	debt
 }
 
 // debt is a contact that is owed. Its zero value is none.
 type debt struct {
-	owed       bool
-	since      time.Duration // when it fell due
-	peer, node bool          // have answered a request from then on
-	hailed     bool
-	nextHail   time.Duration
+	owed  bool
+	since time.Duration // when it fell due
+	// slot is the one with which it fell due. While that lasts, inSlot is set, and a late contact costs only that slot.
+	slot   duty.Slot
+	inSlot bool
 
-	overdue bool          // by CopyDelay, so that the contact will be a start
-	grace   time.Duration // how much longer it takes to be absent, if our node has answered
+	hailed   bool
+	nextHail time.Duration
+
+	peer, node bool          // have answered a request from then on
+	peerAt     time.Duration // when a peer last did
+	lastTrip   time.Duration // and how long that took
+	quorum     bool          // so have 2f other members of a committee
+
+	overdue bool          // so that the contact will be a start
+	grace   time.Duration // how much longer than CopyDelay it takes to be absent, if our node has answered
 	absent  bool
 }
+
+// Answer is what a peer's answer to a hail shows.
+type Answer uint8
+
+const (
+	// Bare is the answer of a peer with no node.
+	Bare Answer = iota
+	// OfQuorum is the last of 2f such answers from one committee.
+	OfQuorum
+	// Enough is the answer of a peer that has a node, or the last of a whole committee's.
+	Enough
+)
 
 // AwaitContact has the rule hold, from the last start on.
 func (c *Clock) AwaitContact() {
@@ -56,13 +80,16 @@ func (c *Clock) ExpectContact() {
 // expectContactIn is ExpectContact as a slot begins. The grace never lasts into another epoch.
 func (m *Machine) expectContactIn(s duty.Slot) {
 	k := &m.Clock.contact
-	switch {
-	case !k.owed:
+	if !k.owed {
 		m.Clock.ExpectContact()
-		k.grace = graceSlots * m.Chain.SlotLength
-	case s == m.Chain.FirstSlot(m.Chain.EpochOf(s)):
+		k.slot, k.inSlot, k.grace = s, true, graceSlots*m.Chain.SlotLength
+		return
+	}
+	if k.inSlot = false; s == m.Chain.FirstSlot(m.Chain.EpochOf(s)) {
 		k.grace = 0
-		m.Clock.judgeSilence()
+	}
+	if m.Clock.judgeSilence(); k.overdue {
+		k.node = false
 	}
 }
 
@@ -73,29 +100,28 @@ func (c *Clock) TakeHail() (due, widely bool) {
 		return false, false
 	}
 	widely = k.hailed
-	k.hailed, k.nextHail = true, c.now.Mono+k.pause()
+	k.hailed, k.nextHail = true, c.now.Mono+hailPause
 	return true, widely
 }
 
-func (d *debt) pause() time.Duration {
-	if d.overdue {
-		return overduePause
+// HearAnswer takes a peer's answer to the hail of a moment. The next Look acts on it.
+func (c *Clock) HearAnswer(hailed time.Duration, answer Answer) {
+	k := &c.contact
+	if !k.owed || hailed < max(k.since, c.start.Mono, c.now.Mono-HailLife) {
+		return
 	}
-	return hailPause
+	k.peer, k.peerAt, k.quorum, k.node = true, c.now.Mono, k.quorum || answer == OfQuorum, k.node || answer == Enough
+	k.lastTrip = min(c.now.Mono-hailed, longestTrip)
 }
 
-// HearAnswer takes a peer's answer to the hail of a moment. The next Look acts on it.
-// needsNoNode says that the peer has a node, or that all the members of a committee have now answered.
-func (c *Clock) HearAnswer(hailed time.Duration, needsNoNode bool) {
-	if k := &c.contact; k.owed && hailed >= max(k.since, c.start.Mono, c.now.Mono-CopyDelay) {
-		k.peer, k.node = true, k.node || needsNoNode
-	}
-}
+// SitsOut reports whether the contact was late in a slot, or in a later one. A copy may have signed there, so no frame
+// about that slot may reach a task.
+func (c *Clock) SitsOut(s duty.Slot) bool { return s < c.contact.firstOpen }
 
 // Unheard reports whether a contact is owed.
 func (c *Clock) Unheard() bool { return c.contact.owed }
 
-// CutOff reports whether it has been owed for CopyDelay. No frame may then reach the machine or a task.
+// CutOff reports whether it is late, and its slot is over or it is owed for a start. No frame may then reach the machine or a task.
 func (c *Clock) CutOff() bool { return c.contact.overdue }
 
 // Absent reports whether its grace has passed too.
@@ -114,12 +140,16 @@ func (c *Clock) awaitsContact() bool {
 func (c *Clock) judgeSilence() time.Duration {
 	k := &c.contact
 	silence := c.now.Mono - k.since
-	if !k.overdue && silence >= CopyDelay {
+	switch {
+	case k.overdue || silence < CopyDelay+k.roundTrip:
+	case !k.inSlot:
 		if k.overdue = true; !k.node {
 			k.grace = 0
 		}
+	case !k.quorum: // nodes that are all slow are no cut
+		k.firstOpen = k.slot + 1
 	}
-	if !k.absent && silence >= CopyDelay+k.grace {
+	if k.overdue && !k.absent && silence >= CopyDelay+k.grace {
 		k.absent = true
 		k.edges++
 	}
@@ -133,17 +163,18 @@ func (c *Clock) judgeContact() (cause string) {
 		return ""
 	}
 	silence := c.judgeSilence()
-	if !k.peer || !k.node {
+	if !k.peer || !k.node || c.now.Mono-k.peerAt > CopyDelay {
 		return ""
 	}
 	paid := k.debt
-	if k.debt = (debt{}); !paid.overdue {
+	if k.debt, k.roundTrip = (debt{}), paid.lastTrip; !paid.overdue {
 		return ""
 	}
 	if paid.absent {
 		k.edges++
 	}
 	c.StartAgain()
+	k.debt = debt{} // this start has its contact
 	return fmt.Sprintf("for %v we had no peer, or no beacon node of our own or a peer's", silence.Round(100*time.Millisecond))
 }
 
@@ -153,7 +184,7 @@ func (c *Clock) untilHail() time.Duration {
 	case !k.owed:
 		return never
 	case !k.hailed || k.nextHail <= c.now.Mono: // our caller is about to hail
-		return k.pause()
+		return hailPause
 	default:
 		return k.nextHail - c.now.Mono
 	}

@@ -34,6 +34,7 @@ var shutOut = &slashing.OldReaders{ReadNothing: true}
 // startBlind starts an image that gets no view.
 func (o *operator) startBlind(image *memdisk.Disk) {
 	o.start(image)
+	o.blind = true
 	start, _ := o.Start()
 	o.do(func() { o.HearView(recovery.View{Start: start, Pool: dealer.Pool}) })
 }

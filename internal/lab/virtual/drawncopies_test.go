@@ -145,6 +145,10 @@ func TestFailoversThatTheOriginalsCannotNotice(t *testing.T) {
 		"their nodes answer, and the cut begins in the last slot before the copies' epoch": {
 			lose: losses[withOwnNodes], lost: 7.2, launched: 7.3, killed: 9.9, back: 10,
 		},
+		// As a blip of their uplinks.
+		"they are cut off for under two slots, and are back in the first of the copies' epoch": {
+			lose: losses["are cut off"], lost: 7.2, launched: 7.3, killed: 8.3, back: 8.4,
+		},
 		// As the death of the fourth member.
 		"they hear each other, and their nodes": {lose: inOneSiteWithNodes, lost: 5.5, launched: 6, killed: 9.9, back: 10},
 	} {

@@ -107,3 +107,36 @@ func TestAKeeperProvesNoStartAfterACopyThatItsLinkedPeersHaveNotMet(t *testing.T
 	t.Parallel()
 	failOver(t, "kill", "{at: 6.5, for: 2.6, who: {ids: [3, 4]}, do: kill}, {at: 9.1, who: {ids: [2]}, do: kill}")
 }
+
+// No copy has time for more than one slot in any of these, so none may cost more than that slot.
+func TestSlowNodesSlowLinksAndBriefCutsAreNoAbsence(t *testing.T) {
+	t.Parallel()
+	const (
+		dead = "{at: 1, do: no_finality}, {at: 0, who: {ids: [4]}, do: kill}, "
+		izar = "gloas_epoch: 0, heze_epoch: 0, izar_epoch: 0, "
+		blip = "{at: %v, for: 0.3, who: {ids: [1, 2]}, do: %s}, "
+	)
+	for name, c := range map[string]struct {
+		keys, events string
+		from         int
+	}{
+		"nodes that are slow as an epoch begins": {"", dead + "{at: 8, for: 0.9, who: {ids: [1, 2, 3]}, do: frozen_node, freeze_ms: 2300}", 8},
+		"nodes that are always slow":             {"", dead + "{at: 4, who: {ids: [1, 2, 3]}, do: frozen_node, freeze_ms: 2300}", 4},
+		"the same, among seven": {
+			"operators: 7, committee_sizes: {7: 1}, ",
+			dead + "{at: 0, who: {ids: [5]}, do: kill}, {at: 4, who: {ids: [1, 2, 3, 6, 7]}, do: frozen_node, freeze_ms: 2300}", 4,
+		},
+		"the same, under Izar":        {izar, dead + "{at: 4, who: {ids: [1, 2, 3]}, do: frozen_node, freeze_ms: 2300}", 4},
+		"a round trip of 2.1 s":       {"proposal_share: 0, ", dead + "{at: 3.5, who: {ids: [1]}, do: slow, delay_ms: 2100}", 5},
+		"two uplinks, over the edge":  {"", "{at: 1, do: no_finality}, " + fmt.Sprintf(blip+blip, 7.95, "isolate", 7.95, "beacon_down"), 9},
+		"two members' links, in Izar": {izar + "proposal_share: 0.5, ", fmt.Sprintf(blip, 5.95, "isolate"), 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario := "{" + c.keys + "slots: 14, slots_per_epoch: 4, events: [" + c.events + "]}"
+			virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+				n.ExpectAllLanded(c.from, 14)
+			})
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/core/recovery"
 )
 
 // keepContact hails the peers if a contact is owed, and tells the stamps of an absence: see recovery's absence rule.
@@ -14,8 +15,12 @@ func (d *Driver) keepContact() {
 		d.folder.Stamps.NoteAbsence()
 	}
 	due, widely := d.clock.TakeHail()
-	if now := d.clock.Now().Mono; due && d.folder.Hail(d.committees(), now, widely) {
-		d.platform.After(0, func() { d.hearAnswer(now, true) })
+	if !due {
+		return
+	}
+	now := d.clock.Now().Mono
+	if answer, atOnce := d.folder.Hail(d.committees(), now, widely); atOnce {
+		d.platform.After(0, func() { d.hearAnswer(now, answer) })
 	}
 }
 
@@ -30,14 +35,14 @@ func (d *Driver) committees() []*cluster.Committee {
 }
 
 // HearAnswer is that of recovery.Clock, for a Folder.Hail. It is called from outside the loop, also before the engine runs.
-func (d *Driver) HearAnswer(token time.Duration, needsNoNode bool) {
+func (d *Driver) HearAnswer(token time.Duration, answer recovery.Answer) {
 	if d.unheard.Load() {
-		d.platform.Post(func() { d.hearAnswer(token, needsNoNode) })
+		d.platform.Post(func() { d.hearAnswer(token, answer) })
 	}
 }
 
-func (d *Driver) hearAnswer(token time.Duration, needsNoNode bool) {
-	if d.clock.HearAnswer(token, needsNoNode); d.Running() {
+func (d *Driver) hearAnswer(token time.Duration, answer recovery.Answer) {
+	if d.clock.HearAnswer(token, answer); d.Running() {
 		d.tick()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/p2p"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/node/keeper"
 )
 
 // Layout: A hail
@@ -31,13 +32,14 @@ type hailing struct {
 	mu       sync.Mutex
 	quickest cluster.OperatorID // the first to answer a hail, when one was last answered
 	next     int                // the place of the committee to hail next
-	open     []openHail         // those of the last CopyDelay
+	open     []openHail         // those whose answers still count
 }
 
 type openHail struct {
 	token      time.Duration
 	quickest   cluster.OperatorID   // if it was hailed, and has yet to answer
 	committee  []cluster.OperatorID // those of its members that have yet to answer
+	tolerated  int                  // its f
 	isAnswered bool
 }
 
@@ -45,18 +47,22 @@ func hailFrame(kind byte, token time.Duration) []byte {
 	return binary.BigEndian.AppendUint64([]byte{hailTag, kind}, uint64(token))
 }
 
-// hail is a driver.Folder.Hail. A release before v0.5.0 cannot answer, so its link must stand in for that.
-func (o *operator) hail(committees []*cluster.Committee, token time.Duration, widely bool) (needsNoAnswer bool) {
+// hail is a driver.Folder.Hail. A release before v0.5.0 cannot answer, so its link must stand in for that, though not for a node.
+func (o *operator) hail(committees []*cluster.Committee, token time.Duration, widely bool) (_ recovery.Answer, atOnce bool) {
 	isLinked := func(peer cluster.OperatorID) bool { return peer != o.record.ID && o.links.VersionOf(p2p.ID(peer)) > 0 }
 	for _, peer := range o.hailing.choose(committees, o.record.ID, isLinked, token, widely) {
 		if o.links.Knows(p2p.ID(peer), hailTag) {
 			o.links.Send(p2p.ID(peer), hailFrame(hailKind, token))
 		} else if isLinked(peer) {
-			o.tellClockOver(o.links, peer) // a link that has been cut ends only once a frame has had no receipt
-			needsNoAnswer = true
+			// It drops this frame. But a link that has been cut ends only once a frame has had no receipt.
+			o.links.Send(p2p.ID(peer), []byte{keeper.TokenTag})
+			atOnce = true
 		}
 	}
-	return needsNoAnswer || len(committees) == 0
+	if len(committees) == 0 {
+		return recovery.Enough, true
+	}
+	return recovery.OfQuorum, atOnce
 }
 
 // choose returns the quickest peer and, for a wide hail or with no such peer, the other members of the next committee with a link.
@@ -75,16 +81,16 @@ func (h *hailing) choose(
 			peers = slices.DeleteFunc(slices.Clone(members), func(id cluster.OperatorID) bool { return id == self })
 		}
 	}
-	hail.committee = slices.Clone(peers)
-	h.open = append(slices.DeleteFunc(h.open, func(old openHail) bool { return token-old.token > recovery.CopyDelay }), hail)
+	hail.committee, hail.tolerated = slices.Clone(peers), cluster.Tolerated(len(peers)+1)
+	h.open = append(slices.DeleteFunc(h.open, func(old openHail) bool { return token-old.token > recovery.HailLife }), hail)
 	if hail.quickest != 0 && !slices.Contains(peers, hail.quickest) {
 		peers = append(peers, hail.quickest)
 	}
 	return peers
 }
 
-// hear reports whether an answer was awaited, and whether it is the last of a whole committee's.
-func (h *hailing) hear(from cluster.OperatorID, token time.Duration) (awaited, byAll bool) {
+// hear reports whether an answer was awaited, and what it shows if its sender has no node.
+func (h *hailing) hear(from cluster.OperatorID, token time.Duration) (_ recovery.Answer, awaited bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for i := range h.open {
@@ -99,12 +105,18 @@ func (h *hailing) hear(from cluster.OperatorID, token time.Duration) (awaited, b
 		if from == hail.quickest {
 			hail.quickest = 0
 		}
-		if at >= 0 {
-			hail.committee = slices.Delete(hail.committee, at, at+1)
+		if at < 0 {
+			return recovery.Bare, true
 		}
-		return true, at >= 0 && len(hail.committee) == 0
+		switch hail.committee = slices.Delete(hail.committee, at, at+1); len(hail.committee) {
+		case 0:
+			return recovery.Enough, true
+		case hail.tolerated:
+			return recovery.OfQuorum, true
+		}
+		return recovery.Bare, true
 	}
-	return false, false
+	return recovery.Bare, false
 }
 
 // takeHail answers beside the loop, so that our load makes no peer absent.
@@ -118,8 +130,12 @@ func (o *operator) takeHail(from cluster.OperatorID, frame []byte) {
 	case kind == hailKind:
 		o.Send(from, hailFrame(answerKind, token))
 	case kind == answerKind || kind == answerWithNodeKind:
-		if awaited, byAll := o.hailing.hear(from, token); awaited {
-			o.driver.HearAnswer(token, kind == answerWithNodeKind || byAll)
+		answer, awaited := o.hailing.hear(from, token)
+		if kind == answerWithNodeKind {
+			answer = recovery.Enough
+		}
+		if awaited {
+			o.driver.HearAnswer(token, answer)
 		}
 	}
 }

@@ -39,10 +39,8 @@ func (o *operator) clockSetting() (_ setting, wall time.Time) {
 	return setting{now.Wall.Add(-now.Mono), o.pinned.confirmed().GenesisTime}, now.Wall
 }
 
-func (o *operator) tellClock(to cluster.OperatorID) { o.tellClockOver(o.openedLinks(), to) }
-
-func (o *operator) tellClockOver(links p2p.Links, to cluster.OperatorID) {
-	if links.Knows(p2p.ID(to), clockTag) {
+func (o *operator) tellClock(to cluster.OperatorID) {
+	if links := o.openedLinks(); links.Knows(p2p.ID(to), clockTag) {
 		told, wall := o.clockSetting()
 		o.toldClocks.Store(to, told)
 		links.Send(p2p.ID(to), clockFrame(wall, told.genesis))
