@@ -21,6 +21,6 @@ A TPM shows that the disk is old, but a member with an old disk must sign again 
 
 **The second fix.** At first the peers' clocks were asked only before a new plan. An image that had the plan and not the vote signed again, though every peer's clock was right, and so did a proposal and a leanXMSS leaf. The start is now [placed for each committee](../decisions/peer-clocks.md#found-plans-blocks-and-leaves).
 
-**The third fix** closes what a second reader (a model) had left of the lone member, by reading. It sends no report until 2f clocks have come. Its views and its peers' plans count for the epoch in which those clocks put its start. And a peer that is ahead of us by more than two healthy clocks can be now costs the slot, where half a second more was free. These only take rights away, and no model has them. `TestAStartThatThePeersPutInALaterEpochIsTakenForOneInThat` and `TestNoSlotThatHadBegunIsLeftToAStartWhoseClocksAreBehind` show them.
+**The third fix** closes what a second reader (a model) had left of the lone member, by reading. It reports no old source until 2f clocks have come. To send no report at all stopped a new committee in the seed 11,000,000,057, since reports stand in for clocks that were lost. Its views and its peers' plans count for the epoch in which those clocks put its start. And a peer that is ahead of us by more than two healthy clocks can be now costs the slot, where half a second more was free. These only take rights away, and no model has them. `TestAStartThatThePeersPutInALaterEpochIsTakenForOneInThat` and `TestNoSlotThatHadBegunIsLeftToAStartWhoseClocksAreBehind` show them.
 
 **Tests.** `TestAnOldDiskWhoseClocksAreAllBehindVotesOnce`, `TestAnOldDiskWhoseClocksAreAllBehindVotesOnceUnderAPlanThatItFinds` and `TestAMemberWhoseClocksAreAllBehindPlansNoEpochThatItsPeersHadReached`, the seeds from 15,000,000,000, and `model/peerclocks`. `TestARestoreWithEveryClockBehindLooksLikeAnEarlierStart` has run 3.

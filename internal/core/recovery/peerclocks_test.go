@@ -178,13 +178,13 @@ func TestAStartThatThePeersPutInALaterEpochIsTakenForOneInThat(t *testing.T) {
 	o := restartedBehind(t, 50, 2*time.Second, 5*time.Second)
 	o.expectStart(49)
 	expect(t, "it may stamp", o.State().MayStamp, false)
-	expect(t, "it reports", o.report() != nil, false)
+	o.runTo(50, 8*time.Second)
+	o.expectLowest(4) // and not 3, as after a start in epoch 4
 
 	o.hearsClock(2, -5*time.Second)
 	o.hearsClock(3, 0)
 	expect(t, "it may stamp", o.State().MayStamp, true)
 	expect(t, "the doubt epoch", o.State().DoubtEpoch, 5)
-	expect(t, "it reports", o.report() != nil, true)
 	expect(t, "the epoch of its views", o.viewed.Epoch, 5)
 	o.Guard.ForgetViews()
 	for epoch, want := range []bool{false, true} {
