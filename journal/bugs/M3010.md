@@ -14,7 +14,7 @@
 
 **Cause.** Any contact that was two seconds late was a start, and with no node an absence.
 
-**Fix.** A contact that comes within its own slot is no start. The process only sits that slot out, and not even that if 2f members have answered in time. The two seconds begin after the last contact's round trip. A copy has then had one slot, in which it can use no lane's leaf. `model/absence` has the controls `signsLate` and `lateForTwoSlots`.
+**Fix.** A contact that comes within its own slot is no start. The process only sits that slot out, and not even that if 2f members have answered in time. The two seconds begin after the last contact's round trip. A copy has then had one slot, in which it can use no lane's leaf. The model found a hole in that form: two processes that are heard by turns both keep a leaf. So a second late contact within two slots is a start, as is one that soon after a start. It found a second: the note of such a slot binds no copy from the slot before, so it keeps no leaf through a stall. Its controls are `signsLate`, `lateForTwoSlots`, `takeTurns` and `notesWhenLate`.
 
 **Cost.** A copy can now plan an epoch unnoticed, if the whole failover and its end fit between the start of the slot before and the end of that epoch's first. That is in [S3003](S3003.md).
 

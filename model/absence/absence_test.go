@@ -32,6 +32,8 @@ const (
 	keepsLeaves     flaw = "noted leaves outlast a cut"
 	signsLate       flaw = "a process signs in a slot in which its contact was late"
 	lateForTwoSlots flaw = "a contact in the next slot is no start either"
+	notesWhenLate   flaw = "the note of a slot whose contact was late keeps a leaf"
+	takeTurns       flaw = "a late contact is no start, however soon after the last"
 	graceRunsOn     flaw = "the grace lasts into the next epoch"
 
 	// Without this, the search launches no copy that owns an epoch in whose first slot its original's grace begins.
@@ -51,6 +53,7 @@ type machine struct {
 	held           int8 // by its keeper
 	heardIn        int8 // the slot of the last contact
 	late           bool // for the contact of graceIn, which has yet to come
+	lateIn         int8 // the last slot of a start, or of such a contact
 	satOut         int8 // the last slot in which the contact was late
 	cutOff, absent bool
 	graceIn        int8 // the last slot in which it may plan although it is unheard, of those that begin its grace
@@ -77,12 +80,13 @@ type rules struct {
 
 // start is any start. away says that the keeper, if it still has its stamp, knows of an absence.
 func (r rules) start(s *state, m *machine, hasStamp, away bool) {
-	m.hasLeaf = m.hasLeaf && s.slot() <= m.confirmed+1 && (!m.cutOff && !m.late || r.flaw == keepsLeaves)
+	hasNote := s.slot() <= m.confirmed+1 && m.confirmed >= m.startSlot+2 // it takes two open slots that are confirmed
+	m.hasLeaf = m.hasLeaf && hasNote && (s.slot() > m.lateIn+1 || r.flaw == notesWhenLate) && (!m.cutOff && !m.late || r.flaw == keepsLeaves)
 	proven := hasStamp && (!away || s.epoch() <= m.held)
 	if m.startSlot = s.slot(); !proven || r.izar {
 		m.owns = s.epoch() + 1
 	}
-	m.late = false
+	m.late, m.lateIn = false, s.slot()
 	m.launched, m.hung, m.cutOff, m.absent, m.confirmed, m.graceIn = true, false, false, false, never, never
 }
 
@@ -99,11 +103,11 @@ func (r rules) owe(s *state, i int8, hasNode, hasPeer, slotBegins bool) {
 	switch {
 	case s.reachable == i || hasNode && r.flaw == nodeIsEnough || hasPeer && r.flaw == peerIsEnough:
 		r.hear(s, m)
-	case slotBegins && !m.cutOff && (!m.late || r.flaw == lateForTwoSlots):
-		if m.late, m.graceIn = true, s.slot(); r.flaw != signsLate {
+	case slotBegins && !m.cutOff && (s.slot() > m.lateIn+2 && !m.late || r.flaw == takeTurns && !m.late || r.flaw == lateForTwoSlots):
+		if m.late, m.graceIn, m.lateIn = true, s.slot(), s.slot(); r.flaw != signsLate {
 			m.satOut = s.slot()
 		}
-	case hasNode && slotBegins && !m.absent && (s.slot()%slots != 0 || r.flaw == graceRunsOn):
+	case hasNode && slotBegins && !m.absent && (!m.late && !m.cutOff || s.slot()%slots != 0 || r.flaw == graceRunsOn):
 		m.cutOff, m.graceIn = true, s.slot()
 	default:
 		m.cutOff, m.absent = true, true
@@ -173,8 +177,9 @@ func (s *state) tidy(izar bool) {
 		forget(&m.held, s.epoch())
 		forget(&m.heardIn, s.slot())
 		forget(&m.graceIn, s.slot())
+		forget(&m.lateIn, s.slot()-1)
 		forget(&m.satOut, s.slot())
-		forget(&m.startSlot, s.slot()-1)
+		forget(&m.startSlot, s.slot()-2)
 		if forget(&m.confirmed, s.slot()-1); !izar {
 			m.confirmed = never
 		}
@@ -221,7 +226,7 @@ func (r rules) machineSteps(s state, i int8, try func(string, func(*state, *mach
 func survey(izar bool) func(flaw) (int, string) {
 	return func(f flaw) (int, string) {
 		first := state{m: [2]machine{
-			{launched: true, planned: never, satOut: never, startSlot: never, graceIn: never, hasLeaf: izar},
+			{launched: true, planned: never, lateIn: never, satOut: never, startSlot: never, graceIn: never, hasLeaf: izar},
 			{heardIn: never, satOut: never, graceIn: never},
 		}}
 		return search.All(first, rules{f, izar}.steps, func(s state) bool { return s.planners == 3 || s.signers == 3 || s.leafUsers == 3 })
@@ -236,5 +241,5 @@ func TestNoTwoMachinesPlanAnEpochOrSignInASlot(t *testing.T) {
 
 func TestUnderIzarNoTwoMachinesUseALeaf(t *testing.T) {
 	t.Parallel()
-	search.Check(t, survey(true), none, keepsLeaves, lateForTwoSlots, nodeIsEnough, plansUnheard, noStart)
+	search.Check(t, survey(true), none, keepsLeaves, lateForTwoSlots, takeTurns, notesWhenLate, nodeIsEnough, plansUnheard, noStart)
 }

@@ -14,6 +14,8 @@ const (
 	CopyDelay = 2 * time.Second
 	// graceSlots is how much longer that takes for a process that runs, and whose own node answers.
 	graceSlots = 2
+	// strictSlots is for how many slots after a start, or after a late contact, the next late one is a start.
+	strictSlots = 2
 	// hailPause spaces the hails that have no answer yet.
 	hailPause = 250 * time.Millisecond
 	// longestTrip is the slowest round trip that is allowed for, beside CopyDelay.
@@ -29,6 +31,8 @@ type contact struct {
 	edges     uint64        // how often an absence has begun or ended
 	roundTrip time.Duration // of the last contact, so that a link which is always slow misses no slot
 	firstOpen duty.Slot     // the slot after the last in which the contact was late
+	// lenientFrom is the first slot whose late contact is no start. Two processes could else be heard by turns, and both stay.
+	lenientFrom duty.Slot
 	debt
 }
 
@@ -142,12 +146,13 @@ func (c *Clock) judgeSilence() time.Duration {
 	silence := c.now.Mono - k.since
 	switch {
 	case k.overdue || silence < CopyDelay+k.roundTrip:
-	case !k.inSlot:
+	case k.inSlot && k.quorum: // nodes that are all slow are no cut
+	case k.inSlot && k.slot >= k.lenientFrom, k.inSlot && k.firstOpen > k.slot:
+		k.firstOpen, k.lenientFrom = k.slot+1, k.slot+1+strictSlots
+	default:
 		if k.overdue = true; !k.node {
 			k.grace = 0
 		}
-	case !k.quorum: // nodes that are all slow are no cut
-		k.firstOpen = k.slot + 1
 	}
 	if k.overdue && !k.absent && silence >= CopyDelay+k.grace {
 		k.absent = true
@@ -203,10 +208,11 @@ type suspicion struct{ signs, absences uint64 }
 // endRights is for a start. It ends what the process would carry over that start, if another can have used it meanwhile.
 // A keeper's proof and its passes end by the same two counts: see keeperMatches.
 //
-// A stall alone keeps the noted leaves: no slot begins during one, and the notes of the last bind each copy.
+// A stall alone keeps the noted leaves: no slot begins during one, and the notes of the last bind each copy
+// that was launched in it. They do not if we were heard late there, since a copy may then be older.
 func (m *Machine) endRights() {
 	now := suspicion{m.Clock.Signs(), m.Clock.AbsenceEdges()}
-	if now != m.suspicion || m.time.begunUnheard {
+	if now != m.suspicion || m.time.begunUnheard || m.Clock.SitsOut(max(m.wallSlot(), 1)-1) {
 		m.Guard.DropNotedLeaves()
 	}
 	m.suspicion = now

@@ -379,17 +379,15 @@ proposal_share: 1, preparation: true, dialects: [` + client + `], events: [
 	}
 }
 
-// As above. Under Izar each try takes a leaf, so there is none in between. The first cut also costs the leaves of slots 12 and 13.
+// As above. Under Izar each try takes a leaf, so there is none in between.
 func TestUnderIzarABlockLandsAfterAnOutageThatCostItsPreferences(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "M3108", "the block of slot 15 has not landed")
+	known.Bug(t, "M3108", "13 of 16 blocks landed")
 	scenario := `{slots: 16, slots_per_epoch: 4, validators: 8, ethereum_times: true, own_blocks: true, block_kb: 4, gloas_epoch: 0,
 heze_epoch: 0, izar_epoch: 0, proposal_share: 1, preparation: true, dialects: [prysm], events: [
 {at: 10.9, for: 1, who: {ids: [1, 2]}, do: isolate}, {at: 13.9, for: 1, who: {ids: [1, 2]}, do: isolate}]}`
 	options := virtual.Options{Scenario: scenario, Allow: append([]audit.Rule{audit.LostFees}, mayMissDuties...)}
-	virtual.Run(t, options, func(n *virtual.Network) {
-		if n.RunTo(15.9); must(n.Lab.Stats(n.T.Context())).Slots[15].Proposals.Landed == 0 {
-			n.T.Error("the block of slot 15 has not landed")
-		}
-	})
+	if r := virtual.Run(t, options, nil).Report; r.LandedProposals < r.Proposals-2 {
+		t.Errorf("%d of %d blocks landed", r.LandedProposals, r.Proposals)
+	}
 }

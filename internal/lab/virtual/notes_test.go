@@ -34,7 +34,7 @@ func TestUnderIzarNoNotedLeafOutlastsASnapshotOrACut(t *testing.T) {
 			signed := &partials{t: t, first: map[partialID]any{}}
 			virtual.Run(t, virtual.Options{Scenario: scenario, Before: signed.attach, Allow: mayMissDuties}, func(n *virtual.Network) {
 				n.RunTo(10.7)
-				end := losses[name](n, n.Operators(1), 11.7)
+				end := losses[name](n, n.Operators(1), 12.2)
 				if n.RunTo(11.15); end != nil {
 					end(n.Operator(1))
 				}
@@ -42,7 +42,7 @@ func TestUnderIzarNoNotedLeafOutlastsASnapshotOrACut(t *testing.T) {
 				var before, after chain.Tally
 				for s, slot := range must(n.Lab.Stats(n.T.Context())).Slots {
 					tally := &before
-					if s > 12 {
+					if s > 13 {
 						tally = &after
 					}
 					tally.Owed, tally.Landed = tally.Owed+slot.Proposals.Owed, tally.Landed+slot.Proposals.Landed
