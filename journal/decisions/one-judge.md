@@ -18,11 +18,12 @@ Commands follow no events, so their record is empty. They still wait for the exe
 
 | Option | Outcome |
 |---|---|
-| ask for the envelope by root | chosen |
+| ask for the envelope by root | the first choice. But Teku and Nimbus can then give the status of the payload before |
+| that, and an event `head_v2` with the valid payload | chosen. A command has no events, and goes by the payload before |
 | trust only the payload that a bid builds on | the least code, but each record is seen a slot later, and a node that proves only its latest block, as Reth by default, proves nothing |
-| take the event `head_v2` for the payload's word | saves the download, but the event does not name the payload's hash, and a command has no events |
+| the event alone | saves the download, but the event does not name the payload's hash |
 
-**Figures.** The drawn test plays 100 histories for each of three clients. On 271d28d6 an unexecuted payload counted 213 times, a vote for an unvalidated rival 3 times, and 282 true answers were refused. Now there is none of these.
+**Figures.** The drawn test plays 100 histories for each client. On 271d28d6, with all but Teku, an unexecuted payload counted 213 times, a vote for an unvalidated rival 3 times, and 282 true answers were refused. Now there is none of these.
 
 **Wrong guesses.** To excuse any child of a verified parent looks enough, and the model's control `anyVerifiedChild` shows a false log. Asking for the head's header with the sync status alone passes the tester's case, but a node can be back on the first block by then. So the vote is checked too.
 

@@ -20,15 +20,15 @@ import (
 	"github.com/splitkey/splitkey/internal/lab/allocation"
 )
 
-// bareBlock is a signed block from before Gloas, with nothing in it.
-func bareBlock(slot duty.Slot, parent duty.Root) []byte {
+// bareBlock is a signed block of slot 3, from before Gloas, with nothing in it.
+func bareBlock() []byte {
 	body := &electra.BeaconBlockBody{
 		ETH1Data:          &phase0.ETH1Data{BlockHash: make([]byte, 32)},
 		SyncAggregate:     &altair.SyncAggregate{SyncCommitteeBits: make([]byte, 64)},
 		ExecutionPayload:  &deneb.ExecutionPayload{BaseFeePerGas: new(uint256.Int), Transactions: []bellatrix.Transaction{{1}}},
 		ExecutionRequests: new(electra.ExecutionRequests),
 	}
-	block := &electra.BeaconBlock{Slot: phase0.Slot(slot), ParentRoot: phase0.Root(parent), Body: body}
+	block := &electra.BeaconBlock{Slot: 3, ParentRoot: phase0.Root(blockRoot(2)), Body: body}
 	return ok((&electra.SignedBeaconBlock{Message: block}).MarshalSSZ())
 }
 
@@ -36,7 +36,7 @@ func bareBlock(slot duty.Slot, parent duty.Root) []byte {
 func TestAFellowsErrandThatHangsCostsANodeNoTrust(t *testing.T) {
 	for name, errand := range map[string]func(context.Context, *Client) error{
 		"handing": func(ctx context.Context, c *Client) error {
-			return c.HandBlock(ctx, 3, blockRoot(2), bareBlock(3, blockRoot(2)))
+			return c.HandBlock(ctx, 3, blockRoot(2), bareBlock())
 		},
 		"serving": func(ctx context.Context, c *Client) error {
 			_, err := c.BlockToHandOn(ctx, 2, blockRoot(2), 1<<20)
@@ -72,7 +72,7 @@ func TestOnlyA200ImportsAHandedBlockAndOnlyA400BlamesIt(t *testing.T) {
 		ok(r.client.Chain(r.t.Context()))
 		for _, status := range []int{200, 202, 400, 413, 429, 500, 503} {
 			r.client.nodes()[0].http.Transport = answersWith(status)
-			err := r.client.HandBlock(r.t.Context(), 3, blockRoot(2), bareBlock(3, blockRoot(2)))
+			err := r.client.HandBlock(r.t.Context(), 3, blockRoot(2), bareBlock())
 			if (err == nil) != (status == 200) || errors.Is(err, ErrBadBlock) != (status == 400) {
 				t.Errorf("status %d gives %v", status, err)
 			}
@@ -81,7 +81,7 @@ func TestOnlyA200ImportsAHandedBlockAndOnlyA400BlamesIt(t *testing.T) {
 }
 
 func TestAHandedBlocksOffsetsAreReadAsTheLibraryWritesThem(t *testing.T) {
-	signed := bareBlock(3, blockRoot(2))
+	signed := bareBlock()
 	block := new(electra.SignedBeaconBlock)
 	if err := errors.Join(block.UnmarshalSSZ(signed), checkNoBlobs(signed)); err != nil {
 		t.Fatal(err)
@@ -99,7 +99,7 @@ func TestAHandedBlocksOffsetsAreReadAsTheLibraryWritesThem(t *testing.T) {
 }
 
 func FuzzHandedBlock(f *testing.F) {
-	f.Add(bareBlock(3, blockRoot(2)))
+	f.Add(bareBlock())
 	f.Fuzz(func(t *testing.T, signed []byte) {
 		allocation.Check(t, signed, func() {
 			isChildOf(signed, 3, blockRoot(2))

@@ -78,6 +78,8 @@ func (d *drawnNode) RoundTrip(r *http.Request) (*http.Response, error) {
 		isOptimistic := !b.own.isValid
 		if d.client == "lighthouse" && !strings.HasPrefix(id, "0x") {
 			isOptimistic = d.doubts(d.head)
+		} else if d.client == "teku" {
+			isOptimistic = d.doubts(d.head) || !b.isVerified()
 		}
 		send(isOptimistic, object{"message": object{"payload": object{"block_hash": b.own.hash}}})
 	case strings.Contains(route, "/v2/beacon/blocks/"):
@@ -116,7 +118,7 @@ func (d *drawnNode) event() head {
 
 // Payloads are withheld, slow or never executed. In a rough history a slot may have two blocks, and events are lost.
 func TestOnlyWhatANodeHasValidatedCountsAndAllOfThatDoes(t *testing.T) {
-	for _, client := range []string{"lighthouse", "nimbus", "grandine"} {
+	for _, client := range []string{"lighthouse", "teku", "nimbus", "grandine"} {
 		for seed := range uint64(100) {
 			t.Run(fmt.Sprint(client, seed), func(t *testing.T) { several(t, 1, func(r *rig) { playDrawnNode(r, client, seed) }) })
 		}

@@ -76,8 +76,12 @@ func (p Past) ValidPayload(ctx context.Context, slot duty.Slot) (ValidPayload, e
 }
 
 // HasValidated reports whether the node has imported the payload that a block has bid for, and is not optimistic about it.
-// It asks by the block's root. Asked by slot, Lighthouse says whether its head is optimistic, whatever the payload is.
+// Asked by slot, Lighthouse says whether its head is optimistic, whatever the payload is. By root, Teku says that of the
+// payload before, and so does Nimbus of an invalid one. So the node must also have announced a valid head with this payload.
 func (p Past) HasValidated(ctx context.Context, block ValidPayload) bool {
+	if announced, _ := p.node.verified.withRoot(block.Block); !announced.isExecuted {
+		return false
+	}
 	ctx, cancel := blameless(ctx)
 	defer cancel()
 	answer, _, err := p.node.call(ctx, request{path: "/eth/v1/beacon/execution_payload_envelopes/" + block.Block.String(), limit: maxPastBlock})

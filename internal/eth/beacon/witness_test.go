@@ -56,7 +56,12 @@ func TestABidCountsOnlyOnceItsOwnPayloadIsValidated(t *testing.T) {
 		past := r.client.Pasts()[0]
 		past.node.http.Transport = blockOfSlot9{}
 		head := ok(past.ValidPayload(r.t.Context(), AtHead))
-		if !past.HasValidated(r.t.Context(), head) || past.HasValidated(r.t.Context(), ValidPayload{Slot: 9, Bid: duty.Root{3}}) {
+		if past.HasValidated(r.t.Context(), head) {
+			t.Error("an envelope counts that no head has had")
+		}
+		past.node.verified.note(verifiedBlock{9, head.Block, true})
+		other := ValidPayload{Slot: 9, Block: head.Block, Bid: duty.Root{3}}
+		if !past.HasValidated(r.t.Context(), head) || past.HasValidated(r.t.Context(), other) {
 			t.Errorf("the envelope counts for another bid than %v, or not for that one", head.Bid)
 		}
 		if past.node.http.Transport = (blockOfSlot9{optimistic: true}); past.HasValidated(r.t.Context(), head) {
