@@ -4,7 +4,7 @@ All of it ran on four shared cores, against the simulated chain. No real client 
 
 ## The testers' cases
 
-Each passed on real processes, with its trigger and in its control. Each ran once, just after its fix.
+Each passed on real processes, with its trigger and in its control. Each ran once, just after its fix. Four ran again, both ways, once a head's payload needed its event too: the first, the claim's, and those of Grandine's log and the slow envelope.
 
 | Cases | Bug |
 |---|---|
@@ -20,7 +20,7 @@ Each passed on real processes, with its trigger and in its control. Each ran onc
 
 ## The new tests
 
-Each test of a fix was seen to fail on the old code, or with the fix taken out. The drawn test of the judge needed a shim of three lines for 271d28d6.
+Each test of a fix was seen to fail on the old code, or with the fix taken out. The drawn test of the judge needed a shim of three lines for 271d28d6. Its Teku came later, and counts an unexecuted payload if the rule of the event is taken out.
 There are three exceptions. Doctor's second try has only its case. The count of fellows that date a fork has no old code. And the old courier passes `TestAFalseBlockThatTheNodeDoesNotRefuseBarsItsSender`, since it barred for any error.
 
 The lab's Nimbus now doubts a finalised block without a payload, and each dialect serves an envelope by root. Lighthouse's flag by slot, a rival block and a 202 for a false block are only in the unit tests' nodes.
