@@ -39,6 +39,17 @@ func chainCommand() *cobra.Command {
 	cmd.Flags().IntVar(&open.WithdrawalEpochs, "withdrawal-epochs", chain.WithdrawalEpochs,
 		"without DIR: how long a validator that has exited waits for its stake; a slashed one waits 32 times as long")
 	cmd.Flags().IntVar(&open.IzarEpochs, "izar-after", 0, "without DIR: begin under Heze, and cross to Izar after so many `EPOCHS`")
+	for name, delay := range map[string]struct {
+		value *int
+		usage string
+	}{
+		"deposit-epochs": {&open.Delays.DepositEpochs, "how long a deposit waits in the queue; devnet deposit then names and awaits no validator"},
+		"churn":          {&open.Delays.ChurnEther, "the most ETH whose consolidation begins in an epoch (default: no limit)"},
+		"sweep-epochs":   {&open.Delays.SweepEpochs, "how often all over a validator's most is paid out before Izar (default: never)"},
+	} {
+		cmd.Flags().IntVar(delay.value, name, 0, "with --izar-after: "+delay.usage)
+		cli.Check(cmd, name, cli.Between(delay.value, 0, 100_000))
+	}
 	cli.Check(cmd, "izar-after", cli.Between(&open.IzarEpochs, 1, 100_000))
 	// Exercises every kind of duty. Off, since a first trial needs only attestations and blocks. Turn it on to try the
 	// others. Its gain was not measured: journal/decisions/judging-every-duty.md.

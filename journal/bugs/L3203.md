@@ -6,8 +6,8 @@
 
 **Cause.** They began with what the folder knew.
 
-**Fix.** An exit goes by [the one forecast](../decisions/one-forecast.md), which begins with the chain. A stop always asks the members for their keys.
+**Fix.** An exit goes by [the one forecast](../decisions/one-forecast.md), which begins with the chain. A stop always asks the members for their keys, and the store for unsent registrations.
 
 **Cost.** Each exit that is sent reads the queues, and under Heze the node's whole state.
 
-**Test.** `TestNoFolderExitsAQueuedTargetOfOutsideSourcesButOnAnExplicitWord`.
+**Test.** `TestASecondFolderKnowsOfAWrittenRegistration`, `TestNoFolderExitsAQueuedTargetOfOutsideSourcesButOnAnExplicitWord`.

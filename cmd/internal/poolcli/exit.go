@@ -196,7 +196,7 @@ func (p openPool) exitListed(ctx context.Context, keys []tbls.PublicKey, options
 	if err == nil && options.files.named() {
 		wanted, err = p.dropSavedExits(ctx, wanted, options, result)
 	} else if err == nil && len(wanted) > 0 && !options.regardless {
-		err = p.CheckExits(ctx, keys)
+		err = p.With(coordinator.Options{WindsDown: options.all}).CheckExits(ctx, keys)
 	}
 	if needed, isNeeded := errors.AsType[*requests.HinderedError](err); isNeeded && (len(keys) == 0 || mandates != nil) {
 		return p.exitAllBut(ctx, needed, wanted, options, mandates, result)

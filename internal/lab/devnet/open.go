@@ -28,7 +28,8 @@ type OpenChain struct {
 	Slot             time.Duration
 	SlotsPerEpoch    int
 	ActivationEpochs int
-	WithdrawalEpochs int    // zero is as on Ethereum
+	WithdrawalEpochs int // zero is as on Ethereum
+	Delays           chain.Delays
 	AllDuties        bool   // not only attestations and plain blocks
 	IzarEpochs       int    // if above zero, Heze holds from the start, and Izar so many epochs later
 	Record           string // the folder for what it received; none if empty
@@ -54,7 +55,7 @@ func (o OpenChain) Serve(ctx context.Context) (held bool, err error) {
 		return false, err
 	}
 	cfg := chain.Config{Plan: o.Plan(), Cluster: new(cluster.Cluster), Dir: o.Record, ActivationEpochs: o.ActivationEpochs}
-	cfg.WithdrawalEpochs = max(o.WithdrawalEpochs, 0)
+	cfg.WithdrawalEpochs, cfg.Delays = max(o.WithdrawalEpochs, 0), o.Delays
 	network := &cfg.Cluster.Network
 	network.GenesisForkVersion = ethspec.GenesisVersion
 	_, _ = rand.Read(network.GenesisValidatorsRoot[:]) // never fails

@@ -317,7 +317,7 @@ func (c *Chain) TopUps(stakes []*Stake, gwei uint64) (all []Transfer, caution, _
 	if slices.ContainsFunc(harms, func(h Harm) bool { return h.Loss != Exited }) {
 		return nil, nil, slices.DeleteFunc(harms, func(h Harm) bool { return h.Loss == Exited }).Err()
 	}
-	if errors.Is(closed, ErrTooLate) {
+	if errors.Is(closed, ErrTooLate) || errors.Is(closed, ErrClosing) {
 		o := c.with(all...).play(0)
 		if at := slices.IndexFunc(stakes, func(s *Stake) bool { return o.isExited(o.stake(s.Index)) }); at >= 0 {
 			return nil, nil, fmt.Errorf("the Izar fork would exit validator %d with the deposit, and %w", stakes[at].Index, closed)

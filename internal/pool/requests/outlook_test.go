@@ -255,6 +255,41 @@ func TestAValidatorThatMustStayKeepsItsOwnTarget(t *testing.T) {
 	}
 }
 
+func TestNoRegistrationLowersACapUnderAPendingConsolidation(t *testing.T) {
+	c := registered(96, 32)
+	c.Stakes[0].XMSS = newRegistration(c.Stakes[0].Key)
+	c.pendInto(c.Stakes[0], 64e9)
+	c.Others[0].withdrawable = c.Izar
+	for capEther, says := range map[uint16]string{96: "<nil>", 64: "raise --cap"} {
+		_, err := c.Register(c.Plan(capEther), ledger.ChainID, Timing{})
+		expectSays(t, err, says)
+	}
+}
+
+func TestAnUnregisteredValidatorGetsNoTopUpOnceAPublicContractMayHaveClosed(t *testing.T) {
+	c := compounding(32)
+	c.Public = true
+	_, _, err := c.TopUps(c.Stakes, 1e9)
+	expectSays(t, err, "would exit validator 0 with the deposit")
+}
+
+func TestASecondFolderKnowsOfAWrittenRegistration(t *testing.T) {
+	onChain(t, 2, "", func(r *rig) {
+		folders := r.twoFolders()
+		r.files = folders[0]
+		r.giveKeys(0)
+		c := r.read()
+		r.write(c, "izar", must(c.Register(c.Plan(MostCap), ledger.ChainID, Timing{})))
+		r.files, r.validators[0].XMSS = folders[1], nil
+		c = r.read()
+		if c.FileThatRegisters(r.validators[0].Key) == "" || c.FileThatRegisters(r.validators[1].Key) != "" {
+			r.Error("only the target has a file that registers its key")
+		}
+		_, err := c.settled(c.Exit(c.Stakes[0]))
+		expectSays(t, err, "would be exited instead")
+	})
+}
+
 func BenchmarkJudgeFortyThousandConsolidations(b *testing.B) {
 	c := madeUp(40_000)
 	for _, s := range c.Stakes {

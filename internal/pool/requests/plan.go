@@ -335,5 +335,12 @@ func (c *Chain) Register(p *Plan, chainID uint64, timing Timing) (all []Request,
 			all = append(all, s.request(transfer, call, "register its leanXMSS key, with a cap of %d ETH", p.CapEther))
 		}
 	}
-	return append(all, sources...), nil
+	all = append(all, sources...)
+	// A later plan can place any other source anew, but not one whose consolidation is pending.
+	for _, h := range c.Judge(TransfersIn(all)...) {
+		if h.Loss == Exited && h.Stake.into != nil && c.hasLiveKey(h.Heir) {
+			return nil, fmt.Errorf("nothing was written, since %w: raise --cap", h)
+		}
+	}
+	return all, nil
 }

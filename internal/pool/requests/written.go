@@ -14,6 +14,7 @@ import (
 
 	"github.com/splitkey/splitkey/internal/base/codec"
 	"github.com/splitkey/splitkey/internal/base/disk"
+	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/typed"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/request"
@@ -195,6 +196,18 @@ func (c *Chain) withWritten() *Chain {
 		all = append(all, file.Transfers...)
 	}
 	return c.with(all...)
+}
+
+// FileThatRegisters returns an unsent file that registers a validator's own key, or "".
+func (c *Chain) FileThatRegisters(key tbls.PublicKey) string {
+	for _, file := range c.written {
+		if slices.ContainsFunc(file.Transfers, func(t Transfer) bool {
+			return t.Kind == Registration && t.Validator == t.Target && c.stake(t.Validator).Key == key
+		}) {
+			return file.Path
+		}
+	}
+	return ""
 }
 
 // blameFiles returns a sentence on the newest file that has a part in a harm.

@@ -9,6 +9,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/base/wait"
 	"github.com/splitkey/splitkey/internal/eth/beacon"
+	"github.com/splitkey/splitkey/internal/eth/execution"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
@@ -85,13 +86,11 @@ func readOutlook(ctx context.Context, node *beacon.Client, roster *Roster) Outlo
 	if rules.HashBased {
 		outside = nil
 	}
-	chain, err := requests.Read(ctx, node, roster.Staking, outside...)
-	if err == nil && roster.Execution != nil && len(roster.izarKeys) > 0 {
-		err = chain.ReadQueue(ctx, roster.Execution)
+	reader := requests.Reader{Beacon: node}
+	if roster.Execution != nil && len(roster.izarKeys) > 0 && !rules.HashBased {
+		reader.Executions = []*execution.Client{roster.Execution}
 	}
-	if err == nil {
-		err = chain.ReadRegistrations(ctx, node)
-	}
+	chain, err := reader.Read(ctx, roster.Staking, outside...)
 	if err == nil && len(chain.Registrations) > 0 {
 		err = chain.CheckCustomers()
 	}
