@@ -23,7 +23,7 @@ The other new tests of `pool/requests` use the new functions, and were not run o
 | 39,360 consolidations into 640 targets | 0.3 s to choose and judge, on four busy cores (`BenchmarkJudgeFortyThousandConsolidations`). The first form took 13 s |
 | With the execution node down | The exit of a validator that compounds takes `--regardless` |
 
-The contracts' storage was read only on the simulated chain, by the layout in the EIPs.
+`TestTheRequestsThatWaitAreReadFromEthereumsContractsAsFromTheTwin` reads both contracts' queues in geth. Nothing else ran beside a real client.
 
 ## Tests that changed
 

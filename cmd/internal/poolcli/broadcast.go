@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/beacon"
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/pool/deposits"
+	"github.com/splitkey/splitkey/internal/pool/folder"
 	"github.com/splitkey/splitkey/internal/pool/izarkeys"
 	"github.com/splitkey/splitkey/internal/pool/requests"
 )
@@ -80,8 +81,16 @@ func (o *poolOptions) holdBack(cmd *cobra.Command, node *beacon.Client, exits []
 	if err == nil {
 		accounts, err = node.Accounts(ctx, indices)
 	}
+	// Whoever has a saved exit may send it through any node that takes it. A pool's own folder asks for more.
+	unlessElsewhere := func(unread error) ([]deposits.Exit, error) {
+		if o.has(folder.DefinitionFile) || ctx.Err() != nil {
+			return nil, fmt.Errorf("no exit was sent, which --regardless would overrule: %w", unread)
+		}
+		cmd.PrintErrf("WARNING: The beacon node does not show these validators, so nothing checks whether one is a target that others count on.\n")
+		return exits, nil
+	}
 	if err != nil {
-		return nil, fmt.Errorf("no exit was sent, since we cannot tell whether other stake counts on them; --regardless sends them: %w", err)
+		return unlessElsewhere(fmt.Errorf("%w: %w", requests.ErrNoAccounts, err))
 	}
 	reader, indexOf := requests.Reader{Beacon: node, Files: requests.Files{Dir: o.dir}}, map[tbls.PublicKey]duty.ValidatorIndex{}
 	for _, a := range accounts {
@@ -104,10 +113,13 @@ func (o *poolOptions) holdBack(cmd *cobra.Command, node *beacon.Client, exits []
 		return keyed
 	}})
 	hindered, isHindered := errors.AsType[*requests.HinderedError](err)
-	if err == nil {
+	switch {
+	case err == nil:
 		return exits, nil
-	} else if !isHindered {
+	case !isHindered:
 		return nil, err
+	case errors.Is(err, requests.ErrNoAccounts):
+		return unlessElsewhere(hindered.Why)
 	}
 	isHeld := map[duty.ValidatorIndex]bool{}
 	for _, key := range hindered.Keys {

@@ -53,6 +53,7 @@ func (s *server) beaconRoutes() map[string]func(*call) error {
 		"GET /eth/v2/beacon/blocks/{block}":                      s.pastBidBlock,
 		"GET /eth/v1/beacon/blinded_blocks/{block}":              s.pastBlindedBlock,
 		"POST /eth/v1/beacon/pool/voluntary_exits":               s.untilIzar(s.submitExit),
+		"GET /eth/v1/beacon/pool/voluntary_exits":                s.untilIzar(pooledExits),
 		"POST /eth/v1/validator/prepare_beacon_proposer":         s.untilGloas(s.prepareProposers),
 		"GET /eth/v1/events":                                     s.events,
 		"POST /eth/v1/validator/duties/attester/{epoch}":         s.attesterDuties,

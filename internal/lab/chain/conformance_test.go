@@ -103,6 +103,7 @@ func tryEverything(t *testing.T) (trials []trial) {
 	try(200, []object{}, "POST /eth/v1/validator/register_validator")
 
 	try(400, object{"message": object{"epoch": "1", "validator_index": "1"}, "signature": reveal}, "POST /eth/v1/beacon/pool/voluntary_exits")
+	try(200, nil, "GET /eth/v1/beacon/pool/voluntary_exits")
 	try(200, nil, "GET /eth/v2/beacon/blocks/head")
 	try(200, nil, "GET /eth/v1/beacon/states/head/fork")
 	try(200, nil, "GET /eth/v1/beacon/states/head/pending_consolidations")

@@ -89,3 +89,6 @@ func (s *server) pendingDeposits(c *call) error {
 	s.waits.mu.Unlock()
 	return s.sendQueue(c, data)
 }
+
+// pooledExits is always empty, since this chain takes an exit as it comes.
+func pooledExits(c *call) error { return sendJSON(c, object{"data": []object{}}) }

@@ -319,6 +319,10 @@ func (*beaconNode) RequestState(context.Context) (beacon.RequestState, error) {
 
 func (*beaconNode) QueuedDeposits(context.Context) (beacon.DepositQueue, error) { return nil, nil }
 
+func (*beaconNode) PooledExits(context.Context) (map[duty.ValidatorIndex]bool, error) {
+	return nil, nil
+}
+
 func (*beaconNode) SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error) {
 	return nil, nil
 }

@@ -30,6 +30,7 @@ type Beacon interface {
 	PQRegistrations(context.Context) ([]beacon.PQRegistration, error)
 	RequestState(context.Context) (beacon.RequestState, error)
 	QueuedDeposits(context.Context) (beacon.DepositQueue, error)
+	PooledExits(context.Context) (map[duty.ValidatorIndex]bool, error)
 }
 
 // ChainSpec returns the pool's chain spec. It fails while a test network's pool has no genesis time.

@@ -275,6 +275,8 @@ func (*world) RequestState(context.Context) (beacon.RequestState, error) {
 
 func (*world) QueuedDeposits(context.Context) (beacon.DepositQueue, error) { return nil, nil }
 
+func (*world) PooledExits(context.Context) (map[duty.ValidatorIndex]bool, error) { return nil, nil }
+
 func (*world) SignedDeposits(context.Context, []tbls.PublicKey, duty.Version) (map[tbls.PublicKey]bool, error) {
 	return nil, nil
 }

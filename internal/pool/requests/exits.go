@@ -23,6 +23,9 @@ func (e *HinderedError) Error() string {
 
 func (e *HinderedError) Unwrap() error { return e.Why }
 
+// ErrNoAccounts says that a node does not even show the validators that are to exit.
+var ErrNoAccounts = errors.New("we cannot tell whether other stake counts on these validators")
+
 // Exits are the voluntary exits of one command.
 type Exits struct {
 	Ending    []tbls.PublicKey
@@ -63,7 +66,7 @@ func (r Reader) CheckExits(ctx context.Context, e Exits) error {
 func (r Reader) hinderUnread(ctx context.Context, e Exits, unread error) error {
 	states, err := r.Beacon.Validators(ctx, e.Ending)
 	if err != nil {
-		return errors.Join(ctx.Err(), &HinderedError{e.Ending, fmt.Errorf("we cannot tell whether other stake counts on a validator: %w", err)})
+		return errors.Join(ctx.Err(), &HinderedError{e.Ending, fmt.Errorf("%w: %w", ErrNoAccounts, err)})
 	}
 	mayHaveKey := map[tbls.PublicKey]bool{}
 	for _, key := range e.MayHaveKeys(unread) {

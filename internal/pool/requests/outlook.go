@@ -107,8 +107,11 @@ func (o *outlook) roomUnder(target *Stake, capGwei uint64) uint64 {
 }
 
 // held is all that a validator has or is to get today. A consolidation counts even if the fork may finish it, since
-// nobody can tell to the epoch when it ends.
-func (o *outlook) held(s *Stake) uint64 { return o.weight(s) + o.awaited[s.Index] }
+// nobody can tell to the epoch when it ends. A withdrawal makes no room until it is paid.
+func (o *outlook) held(s *Stake) uint64 { return o.kept(s) + s.LeavingGwei }
+
+// kept is what a validator has once each transfer is done.
+func (o *outlook) kept(s *Stake) uint64 { return o.weight(s) + o.awaited[s.Index] }
 
 // leftOver reports whether the fork leaves a source with stake.
 func (o *outlook) leftOver(s *Stake) bool {
@@ -307,10 +310,12 @@ func (c *Chain) TopUps(stakes []*Stake, gwei uint64) (all []Transfer, caution, _
 	if err := c.checkCreditedInTime(); err != nil {
 		return nil, nil, err
 	}
-	written := c.withWritten()
+	now, written := c.play(0), c.withWritten()
 	for _, s := range stakes {
 		t, then := s.transfer(TopUp, s, gwei), written.stake(s.Index)
-		t.Total = then.Gwei + then.QueuedGwei + gwei
+		if c.compounds(s) { // the sweep leaves no trace of any other's top-up
+			t.Total = now.kept(s) + then.QueuedGwei - s.QueuedGwei + gwei
+		}
 		all = append(all, t)
 	}
 	harms, closed := c.Judge(all...), c.checkOpen(Timing{Public: c.Public})

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/eth/anchor"
 	"github.com/splitkey/splitkey/internal/eth/deposit"
+	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/request"
 	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
@@ -287,6 +289,84 @@ func TestASecondFolderKnowsOfAWrittenRegistration(t *testing.T) {
 		}
 		_, err := c.settled(c.Exit(c.Stakes[0]))
 		expectSays(t, err, "would be exited instead")
+	})
+}
+
+func TestNeitherAConsolidationNorAWithdrawalHidesWhetherATopUpWasSent(t *testing.T) {
+	for _, isTopUpFirst := range []bool{false, true} {
+		onChain(t, 2, "", func(r *rig) {
+			key := r.add(deposit.Compounding, 1900)
+			r.files = r.twoFolders()[0]
+			r.runTo(2.1)
+			r.send(request.Withdraw(r.name(2), 10e9, leastFee))
+			r.runTo(2.7)
+			var all []Request
+			steps := []func(*Chain){
+				func(c *Chain) {
+					all = must(c.consolidateInto(c.stake(2), c.stake(0), c.stake(1)))
+					r.write(c, "consolidate", all)
+				},
+				func(c *Chain) { must(0, r.writeTopUp(c, c.stake(2), 60)) },
+			}
+			if isTopUpFirst {
+				slices.Reverse(steps)
+			}
+			steps[0](r.read())
+			steps[1](r.read())
+			r.sendAll(all...)
+			for _, epoch := range []float64{3.5, 8.5} { // pending, and done
+				r.runTo(epoch)
+				c := r.read()
+				_, _, err := c.TopUps([]*Stake{c.stake(2)}, 80e9)
+				expectSays(t, err, "top-ups/")
+				r.write(c, "compound", []Request{{Transfer: c.stake(2).transfer(Compounding, c.stake(2), 0)}}) // which forgets the consolidation
+			}
+			r.files.Store = nil // as for `pool broadcast`
+			for _, says := range []string{"those 60 ETH", "<nil>"} {
+				c := r.read()
+				_, err := c.settled(c.Exit(c.stake(2)))
+				expectSays(t, err, says)
+				r.deposit(key, deposit.Compounding, 60)
+			}
+		})
+	}
+}
+
+func TestAPendingWithdrawalMakesNoRoom(t *testing.T) {
+	c := compounding(2000)
+	c.Stakes[0].LeavingGwei = 500e9
+	_, _, err := c.TopUps(c.Stakes, 400e9)
+	expectSays(t, err, "352 ETH out")
+}
+
+func TestASecondFileForASourceDoesNotFreeTheFirstTarget(t *testing.T) {
+	onChain(t, 4, "", func(r *rig) {
+		r.nearlyFull()
+		r.files = r.twoFolders()[0]
+		c := r.read()
+		r.write(c, "consolidate", must(c.consolidateInto(c.stake(4), c.stake(0))))
+		c = r.read()
+		_, err := c.consolidateInto(c.stake(5), c.stake(0))
+		expectSays(t, err, "whichever is sent first")
+		r.write(c, "exit", []Request{must(c.settled(c.Exit(c.stake(0))))})
+		c = r.read()
+		_, err = c.settled(c.Exit(c.stake(4)))
+		expectSays(t, err, "pay those 32 ETH out")
+	})
+}
+
+// holdingNode has an exit of validator 4 that no block has taken.
+type holdingNode struct{ Node }
+
+func (holdingNode) PooledExits(context.Context) (map[duty.ValidatorIndex]bool, error) {
+	return map[duty.ValidatorIndex]bool{4: true}, nil
+}
+
+func TestNoStakeGoesToAValidatorWhoseExitWaitsInTheNodesPool(t *testing.T) {
+	onChain(t, 4, "", func(r *rig) {
+		r.nearlyFull()
+		c := must(Reader{Beacon: holdingNode{r.node}, Files: r.twoFolders()[0]}.Read(r.Context(), r.validators))
+		r.expectNoRoom(c, "waits in the beacon node's pool")
 	})
 }
 

@@ -158,7 +158,7 @@ func (c *Chain) Plan(capEther uint16) *Plan {
 func (p *planning) awaitAtFork(s *Stake) {
 	heir := p.now.heir(s)
 	p.isHeir[heir.Index] = true
-	switch needed := p.now.held(heir) + heir.LeavingGwei; {
+	switch needed := p.now.held(heir); {
 	case !p.then.isTarget(heir) && !p.canBeTarget(heir):
 		p.Unplaced = append(p.Unplaced, Unplaced{s, "the target of its pending consolidation needs a key, and so four members that can sign"})
 	case find(p.now.Stakes, heir.Index) != nil && needed >= uint64(p.CapEther)*deposit.GweiPerEther+slackGwei:
@@ -242,7 +242,7 @@ func (p *planning) add(t *Target, source *Stake) {
 // newTarget gives no room to a validator that is not active yet, since the chain would ignore its sources, nor to
 // a worn key. Half of the slack is for rewards, and the other half for those that are still to come.
 func (p *planning) newTarget(s *Stake) *Target {
-	t := &Target{Stake: s, PlannedGwei: p.now.held(s), isUnseen: p.now.StandingAtFork(s.Evidence) == survey.Unseen}
+	t := &Target{Stake: s, PlannedGwei: p.now.kept(s), isUnseen: p.now.StandingAtFork(s.Evidence) == survey.Unseen}
 	if s.Status.Active() && s.checkNotWorn() == nil {
 		t.roomGwei = p.then.roomUnder(s, uint64(p.CapEther)*deposit.GweiPerEther+slackGwei/2)
 	}

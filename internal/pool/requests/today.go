@@ -101,8 +101,12 @@ func (c *Chain) Consolidate(source, target *Stake) (Request, error) {
 	case source.Renewal != nil && target.Renewal != nil && c.Epoch >= target.Renewal.From && source.Standing(target.XMSSEnd, true) == survey.Signs:
 		return Request{}, fmt.Errorf("the target's leanXMSS key runs out in epoch %d, before its own: consolidate the other way", target.XMSSEnd)
 	}
+	if earlier, has := c.writtenInto[source.Index]; has && earlier.target != target.Index {
+		return Request{}, fmt.Errorf("%q consolidates it into validator %d, and the chain takes whichever is sent first. "+
+			"If nobody will send that, move it away, in the folder that wrote it", earlier.path, earlier.target)
+	}
 	call := request.Consolidate(source.Name, target.Name, 0)
-	return source.request(source.transfer(Consolidation, target, 0), call, "consolidate into validator %d", target.Index), nil
+	return source.request(source.transfer(Consolidation, target, c.brings(source)), call, "consolidate into validator %d", target.Index), nil
 }
 
 func (s *Stake) goesInto(target *Stake) bool { return s.into != nil && *s.into == target.Index }

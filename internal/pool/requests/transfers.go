@@ -38,7 +38,7 @@ type Transfer struct {
 	Validator duty.ValidatorIndex `codec:"2,validator"` // whose stake it is
 	Target    duty.ValidatorIndex `codec:"3,target"`    // the validator itself, unless its stake goes into another
 	Gwei      uint64              `codec:"4,gwei"`      // the amount, or a key's cap
-	// Total is the balance with a top-up. Nothing else on the chain shows whether its file was sent.
+	// Total is the stake with a top-up, and with all that the chain had on its way. Nothing else on the chain shows whether its file was sent.
 	Total   uint64 `codec:"5,total"`
 	Unknown codec.Unknown
 }
@@ -64,7 +64,7 @@ func (c *Chain) takes(t Transfer) bool {
 	}
 	switch t.Kind {
 	case TopUp:
-		return c.Epoch < c.Izar && s.Gwei+s.QueuedGwei+min(t.Gwei/2, slackGwei) < t.Total
+		return c.Epoch < c.Izar
 	case Registration: // a file that was sent long ago must not undo a later one
 		return c.Epoch < c.Izar && c.Contract != Closed && !target.Status.Leaving() && !c.isRegistered[s.Index]
 	case Compounding:
@@ -76,26 +76,27 @@ func (c *Chain) takes(t Transfer) bool {
 	}
 }
 
-// apply takes each transfer as done. Of two that end one validator, the later counts.
+// apply takes each transfer as done. Of two that end one validator the first consolidation counts, since it is
+// the one that can cost another validator anything.
 func (c *Chain) apply(transfers ...Transfer) {
 	var places map[duty.ValidatorIndex]int
 	for _, t := range transfers {
 		s := c.stake(t.Validator)
 		switch t.Kind {
 		case TopUp:
-			s.QueuedGwei += min(t.Gwei, t.Total-min(t.Total, s.Gwei+s.QueuedGwei))
+			s.QueuedGwei += t.Gwei
 		case Withdrawal: // the state may have it already
 			s.LeavingGwei = max(s.LeavingGwei, min(t.Gwei, s.Gwei-min(s.Gwei, leastStakeGwei)))
 		case Exit:
-			s.Status, s.into = exiting, nil
+			s.Status = exiting
 		case Compounding:
 			s.Credentials[0] = deposit.Compounding
 		case Consolidation:
 			if s.into == nil {
 				c.consolidatingGwei += s.Gwei
 				s.withdrawable = max(c.lastPending, c.Epoch+exitEpochs+c.pending.WithdrawalEpochs) + duty.Epoch(c.consolidatingGwei/churnGwei)
+				s.Status, s.into = exiting, &t.Target
 			}
-			s.Status, s.into = exiting, &t.Target
 		case Registration:
 			r := beacon.PQRegistration{Validator: t.Validator, Target: t.Target, Slot: queuedSlot, CapEther: uint16(t.Gwei / deposit.GweiPerEther)}
 			if t.Validator == t.Target && s.XMSS != nil {

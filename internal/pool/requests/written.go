@@ -53,12 +53,36 @@ func (f Files) markOf(file unsentFile) string {
 	return filepath.Join(f.Dir, marksDir, filepath.Base(filepath.Dir(file.Path))+".unsent")
 }
 
-// noted returns the store's files, but for those that this folder has written and no longer has.
-func (f Files) noted() ([]unsentFile, error) {
-	if f.Store == nil {
+// copyPath has what this folder has last told the store. It serves a command that opens no store, and outlasts a lost one.
+func (f Files) copyPath() string { return filepath.Join(f.Dir, marksDir, "unsent") }
+
+func (f Files) load() (*unsentFiles, error) {
+	if f.Store != nil {
+		if noted, err := store.Document(f.Store, unsentFormat); noted != nil || err != nil {
+			return noted, err
+		}
+	}
+	encoded, err := os.ReadFile(f.copyPath())
+	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	}
-	noted, err := store.Document(f.Store, unsentFormat)
+	var noted *unsentFiles
+	if err == nil {
+		noted, err = unsentFormat.Decode(encoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot be read; delete it if no top-up's file is unsent: %w", f.copyPath(), err)
+	}
+	return noted, nil
+}
+
+func (f Files) save(noted *unsentFiles) error {
+	return errors.Join(disk.Save(f.copyPath(), unsentFormat.Encode(noted)), store.SaveDocument(f.Store, unsentFormat, noted))
+}
+
+// noted returns the store's files, but for those that this folder has written and no longer has.
+func (f Files) noted() ([]unsentFile, error) {
+	noted, err := f.load()
 	if noted == nil {
 		return nil, err
 	}
@@ -69,7 +93,7 @@ func (f Files) noted() ([]unsentFile, error) {
 		return os.IsNotExist(err) && bytes.Equal(mark, file.ID[:])
 	})
 	if f.Tidies && len(noted.Files) < before {
-		err = store.SaveDocument(f.Store, unsentFormat, noted)
+		err = f.save(noted)
 	}
 	return noted.Files, err
 }
@@ -80,13 +104,13 @@ func (f Files) Note(c *Chain, path string, transfers []Transfer) error {
 	if err != nil {
 		return err
 	}
-	file := unsentFile{Transfers: slices.DeleteFunc(transfers, func(t Transfer) bool { return t.Kind == Withdrawal })}
+	file := unsentFile{Transfers: slices.DeleteFunc(transfers, func(t Transfer) bool { return t.Kind == Withdrawal || t.Kind == TopUp && t.Total == 0 })}
 	if file.Path, err = filepath.Rel(f.Dir, path); err != nil {
 		return err
 	}
 	_, _ = rand.Read(file.ID[:]) // never fails
+	c.dropDone(files)
 	for i := range files {
-		files[i].Transfers = slices.DeleteFunc(files[i].Transfers, func(t Transfer) bool { return c.stake(t.Validator) != nil && c.isDone(t) })
 		if files[i].Path == file.Path {
 			file.ID, files[i].Transfers = files[i].ID, nil
 		}
@@ -95,11 +119,46 @@ func (f Files) Note(c *Chain, path string, transfers []Transfer) error {
 	if err := disk.Save(f.markOf(file), file.ID[:]); err != nil {
 		return err
 	}
-	return store.SaveDocument(f.Store, unsentFormat, &unsentFiles{Files: files})
+	return f.save(&unsentFiles{Files: files})
 }
 
-// isDone reports whether a known validator's transfer has no more to do. A target may be unknown, and still take it.
-func (c *Chain) isDone(t Transfer) bool { return c.stake(t.Target) != nil && !c.takes(t) }
+// dropDone takes from some files the transfers that the chain shows, or would ignore. It returns how much of each other
+// top-up is yet to come. What a consolidation has brought meanwhile must not pass for one, so that raises its total.
+func (c *Chain) dropDone(files []unsentFile) (toCome map[*Transfer]uint64) {
+	isKnown := func(t Transfer) bool { return c.stake(t.Validator) != nil && c.stake(t.Target) != nil }
+	brought, isCounted, isUnsure := map[duty.ValidatorIndex]uint64{}, map[duty.ValidatorIndex]bool{}, map[duty.ValidatorIndex]bool{}
+	for _, file := range files {
+		for _, t := range file.Transfers {
+			if t.Kind == Consolidation && !isKnown(t) {
+				isUnsure[t.Target] = true
+			} else if t.Kind == Consolidation && !c.takes(t) && !isCounted[t.Validator] {
+				brought[t.Target], isCounted[t.Validator] = brought[t.Target]+t.Gwei, true
+			}
+		}
+	}
+	o, earlier, toCome := c.play(0), map[duty.ValidatorIndex]uint64{}, map[*Transfer]uint64{}
+	for i, file := range files {
+		left := make([]Transfer, 0, len(file.Transfers))
+		for _, t := range file.Transfers {
+			if isKnown(t) && !c.takes(t) {
+				continue
+			}
+			if left = append(left, t); t.Kind != TopUp || !isKnown(t) {
+				continue
+			}
+			topUp := &left[len(left)-1]
+			topUp.Total += brought[t.Validator]
+			gwei := min(t.Gwei, topUp.Total-min(topUp.Total, o.kept(c.stake(t.Validator))+earlier[t.Validator]))
+			if gwei <= min(t.Gwei/2, slackGwei) && !isUnsure[t.Validator] {
+				left = left[:len(left)-1]
+				continue
+			}
+			toCome[topUp], earlier[t.Validator] = gwei, earlier[t.Validator]+gwei
+		}
+		files[i].Transfers = left
+	}
+	return toCome
+}
 
 // writtenSet is one folder under requests/.
 type writtenSet struct {
@@ -177,16 +236,31 @@ func (c *Chain) readWritten(ctx context.Context, node Registry, f Files) (all []
 
 // keepUnsent notes those transfers of some files that the chain would still act on.
 func (c *Chain) keepUnsent(files []unsentFile) {
+	for topUp, gwei := range c.dropDone(files) {
+		topUp.Gwei = gwei
+	}
+	c.writtenInto = map[duty.ValidatorIndex]writtenHeir{}
 	for _, file := range files {
 		if file.Transfers = slices.DeleteFunc(file.Transfers, func(t Transfer) bool { return !c.takes(t) }); len(file.Transfers) > 0 {
 			c.written = append(c.written, file)
 		}
+		for _, t := range file.Transfers {
+			if _, has := c.writtenInto[t.Validator]; t.Kind == Consolidation && !has {
+				c.writtenInto[t.Validator] = writtenHeir{file.Path, t.Target}
+			}
+		}
 	}
+}
+
+// writtenHeir is the target that an unsent file gives a source.
+type writtenHeir struct {
+	path   string
+	target duty.ValidatorIndex
 }
 
 // Without has the chain pass over a file that is about to be written again.
 func (c *Chain) Without(path string) {
-	c.written = slices.DeleteFunc(c.written, func(file unsentFile) bool { return strings.HasSuffix(path, file.Path) })
+	c.written = slices.DeleteFunc(c.written, func(file unsentFile) bool { return file.Path != "" && strings.HasSuffix(path, file.Path) })
 }
 
 // withWritten returns the chain as it is once each file is sent.
@@ -214,6 +288,9 @@ func (c *Chain) FileThatRegisters(key tbls.PublicKey) string {
 func (c *Chain) blameFiles(h Harm) string {
 	for _, file := range slices.Backward(c.written) {
 		if slices.ContainsFunc(file.Transfers, func(t Transfer) bool { return t.Target == h.Stake.Index || h.Heir != nil && t.Target == h.Heir.Index }) {
+			if file.Path == "" {
+				return ". That counts an exit that waits in the beacon node's pool"
+			}
 			return fmt.Sprintf(". That counts %q, which the chain does not show yet. If nobody will send it, move it away, "+
 				"in the folder that wrote it", file.Path)
 		}

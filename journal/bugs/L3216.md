@@ -1,0 +1,13 @@
+# L3216: the forecast took an unsent top-up for sent, and a sent one for unsent
+
+**Status.** Fixed. Found by an outside tester (a model). Case: consolidation-hides-an-unsent-top-up, sent-top-up-blocks-an-exit-for-good and broadcast-misses-an-unsent-top-up.
+
+**How it showed.** A validator was filled past 2,048 ETH. Another's exit was refused for a top-up that the chain had credited. `pool broadcast` saw no top-up at all.
+
+**Cause.** The first form of [the forecast](../decisions/one-forecast.md) compared the bare balance, which consolidations and withdrawals also change, and kept its note only in the store.
+
+**Fix.** It compares the stake once all that is pending is done. Each consolidation that leaves a file raises the total. The folder keeps a copy of the note.
+
+**Cost.** A top-up of type 0x01 counts only once it is sent, since the sweep leaves no trace of it. A withdrawal that is asked for between a top-up's file and its sending still makes that look unsent, until the file is moved away.
+
+**Test.** `TestNeitherAConsolidationNorAWithdrawalHidesWhetherATopUpWasSent`.
