@@ -14,6 +14,10 @@ Each passed with and without its control.
 | Doctor, reload and restart | eleven cases: see [L3511](../bugs/L3511.md), [W3512](../bugs/W3512.md) and [P3513](../bugs/P3513.md) |
 | Vouches and TPMs | three of [power-and-tpms](cases/power-and-tpms/leads.md) |
 
+Two more passed, and their controls were not run: eth-docker-advice-gives-own-fees-away and old-service-accepts-jobs-and-fails-them.
+
+The audit caught each of the five bugs that are planted in Izar's rules in 10 runs of 10, and passed the same plays without them in 10 of 10.
+
 A fleet of v0.4.0 upgraded one by one, with a resharing by each release's pool program: 830 of 830 attestations and 52 of 52 blocks landed, in one run.
 
 ## What was not shown
