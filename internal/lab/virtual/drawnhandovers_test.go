@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/base/tbls"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/keys/keyapi"
 	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
@@ -66,6 +67,7 @@ var handoverFaults = []struct {
 type drawnHandover struct {
 	*virtual.Network
 	*rand.Rand
+	early *rand.Rand // draws the faults before the switch
 	keyChange
 	former, next []uint32
 	index        duty.ValidatorIndex
@@ -117,6 +119,26 @@ func replacing(leaver, newcomer uint32, without ...uint32) virtual.Command {
 	}
 }
 
+// breakDealing runs a command up to a drawn step. The pool then dies, and a member restarts.
+func (d *drawnHandover) breakDealing(command virtual.Command) {
+	steps := []string{keyapi.Open.Name, keyapi.Store.Name, keyapi.Deal.Name, keyapi.Receive.Name}
+	if d.kind == "import" {
+		steps = steps[:2] // the pool is the only dealer
+	}
+	if step := d.early.IntN(2 * len(steps)); step < len(steps) && d.kind != "stop" {
+		try(d.Network, d.Pool, func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			ctx, die := context.WithCancel(ctx)
+			defer die()
+			return virtual.Before(steps[step], func(cluster.OperatorID) error {
+				die()
+				return ctx.Err()
+			}, command)(ctx, p)
+		})
+		d.Operator(1 + d.early.Uint32N(slices.Max(d.next))).Restart(time.Second)
+		d.RunTo(d.Now() + 2)
+	}
+}
+
 // harm puts faults at the switch's block, at its finality, and before and after the first handovers.
 func (d *drawnHandover) harm(first duty.Epoch) {
 	due := float64(d.StartOf(first - 1))
@@ -163,6 +185,7 @@ func (d *drawnHandover) expectVotesWithin(epochs duty.Epoch) {
 func (d *drawnHandover) play() {
 	d.RunTo(1)
 	command := d.command()
+	d.breakDealing(command)
 	first := d.Pool.DieAtSwitch(command)
 	d.harm(first)
 	faulty := d.heal()
@@ -191,6 +214,7 @@ func TestDrawnHandoversEnd(t *testing.T) {
 		t.Run(fmt.Sprintf("%d %v", seed, change), func(t *testing.T) {
 			t.Parallel()
 			d := &drawnHandover{Rand: rand.New(rand.NewPCG(uint64(seed), 83)), keyChange: change, cures: map[uint32]func(){}}
+			d.early = rand.New(rand.NewPCG(uint64(seed), 84))
 			d.former, d.next = operatorsUpTo(change.size), operatorsUpTo(change.size)
 			options := change.options(130)
 			if pair := d.Perm(int(change.size) - 1); d.IntN(2) == 0 {
