@@ -18,6 +18,9 @@ Each passed once with its trigger, and once as a control.
 | former-member-refuses-a-key-of-its-next-pool | |
 | fetched-table-blocks-its-own-repair | |
 | four-damaged-tables-are-never-mended | |
+| dropped-import-silences-a-key: `pool status` exits 1, and names the epoch | |
+
+With one operator on v0.4.0, each once: dead-newcomer-cannot-be-replaced passed beside an old leaver. leaver-hands-over-alone missed no vote of 34 beside an old newcomer, or an old member that stays. Beside an old leaver it missed 4, in epochs of two slots, and then signed on.
 
 ## The new tests, on v0.4.0
 
@@ -29,7 +32,7 @@ Each passed once with its trigger, and once as a control.
 | the tests of C3406 to C3409 | all fail |
 | those of the review, of a retired member's word, and of C3410 | not run |
 
-With the fixes, 56 seeds of the drawn test passed, and 70 under a form of the rule that the model then refused. It draws faults from the switch's block on, and none during the dealing. No member lies there, or runs an earlier release: only `model/waiting` has those.
+With the fixes, 112 seeds of the drawn test pass. No member lies there, or runs an earlier release: only `model/waiting` has those.
 
 167 drawn histories (`make histories PART=1/60`) found nothing. They have no member of v0.4.0.
 
@@ -38,9 +41,10 @@ With the fixes, 56 seeds of the drawn test passed, and 70 under a form of the ru
 | Test | Change | Second reader, a model |
 |---|---|---|
 | `TestTheOpeningOfAQueuedValidatorBeginsWithItsDuties` | the stored sighting must name the later first epoch of the committee | agreed: stricter |
-| `TestNoKeyFillsANewcomersDiskOrTakesItsProcessorForDays` | its agent gets an empty log keeper | asked |
-| the mutant `next-pool-awaits-a-leavers-stop` | follows its line | asked |
-| the mutant `late-handover-gives-way` | survived, since a follower of f + 1 checks no proofs. It names a new test with one handover, and the old test stays | asked |
+| `TestNoKeyFillsANewcomersDiskOrTakesItsProcessorForDays` | its agent gets an empty log keeper | agreed |
+| `TestEveryConcernHasAFault` | the new concern names the test that shows it | none: a row was added |
+| the mutant `next-pool-awaits-a-leavers-stop` | follows its line | agreed |
+| the mutant `late-handover-gives-way` | survived, since a follower of f + 1 checks no proofs. It names a new test with one handover, and the old test stays | agreed |
 
 ## Costs
 
