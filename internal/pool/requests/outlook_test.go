@@ -332,6 +332,21 @@ func TestNeitherAConsolidationNorAWithdrawalHidesWhetherATopUpWasSent(t *testing
 	}
 }
 
+func TestATopUpIsToldFromAWithdrawalThatWasOnlyWritten(t *testing.T) {
+	for _, withdrawn := range []uint64{4e9, 10e9} {
+		for sent := range 4 { // a bit for each of the two
+			c := compounding(100)
+			s := c.Stakes[0]
+			topUps, _, _ := c.TopUps(c.Stakes, 8e9)
+			s.Gwei = s.Gwei + 8e9*uint64(sent&1) - withdrawn*uint64(sent>>1) + 1e8 // with rewards
+			c.keepUnsent([]unsentFile{{Transfers: []Transfer{s.transfer(Withdrawal, s, withdrawn)}}, {Transfers: topUps}})
+			if _, err := c.settled(c.Exit(s)); (err == nil) != (sent&1 == 1) {
+				t.Errorf("with %d Gwei to withdraw, and %02b sent, an exit gives %v", withdrawn, sent, err)
+			}
+		}
+	}
+}
+
 func TestAPendingWithdrawalMakesNoRoom(t *testing.T) {
 	c := compounding(2000)
 	c.Stakes[0].LeavingGwei = 500e9

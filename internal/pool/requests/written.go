@@ -104,7 +104,7 @@ func (f Files) Note(c *Chain, path string, transfers []Transfer) error {
 	if err != nil {
 		return err
 	}
-	file := unsentFile{Transfers: slices.DeleteFunc(transfers, func(t Transfer) bool { return t.Kind == Withdrawal || t.Kind == TopUp && t.Total == 0 })}
+	file := unsentFile{Transfers: slices.DeleteFunc(transfers, func(t Transfer) bool { return t.Kind == TopUp && t.Total == 0 })}
 	if file.Path, err = filepath.Rel(f.Dir, path); err != nil {
 		return err
 	}
@@ -127,11 +127,15 @@ func (f Files) Note(c *Chain, path string, transfers []Transfer) error {
 func (c *Chain) dropDone(files []unsentFile) (toCome map[*Transfer]uint64) {
 	isKnown := func(t Transfer) bool { return c.stake(t.Validator) != nil && c.stake(t.Target) != nil }
 	brought, isCounted, isUnsure := map[duty.ValidatorIndex]uint64{}, map[duty.ValidatorIndex]bool{}, map[duty.ValidatorIndex]bool{}
-	for _, file := range files {
+	withdrawn, lastWithdrawal := map[duty.ValidatorIndex]uint64{}, map[duty.ValidatorIndex]int{}
+	for i, file := range files {
 		for _, t := range file.Transfers {
-			if t.Kind == Consolidation && !isKnown(t) {
+			switch {
+			case t.Kind == Withdrawal:
+				withdrawn[t.Validator], lastWithdrawal[t.Validator] = t.Gwei, i
+			case t.Kind == Consolidation && !isKnown(t):
 				isUnsure[t.Target] = true
-			} else if t.Kind == Consolidation && !c.takes(t) && !isCounted[t.Validator] {
+			case t.Kind == Consolidation && !c.takes(t) && !isCounted[t.Validator]:
 				brought[t.Target], isCounted[t.Validator] = brought[t.Target]+t.Gwei, true
 			}
 		}
@@ -140,7 +144,7 @@ func (c *Chain) dropDone(files []unsentFile) (toCome map[*Transfer]uint64) {
 	for i, file := range files {
 		left := make([]Transfer, 0, len(file.Transfers))
 		for _, t := range file.Transfers {
-			if isKnown(t) && !c.takes(t) {
+			if isKnown(t) && !c.takes(t) || t.Kind == Withdrawal && i < lastWithdrawal[t.Validator] {
 				continue
 			}
 			if left = append(left, t); t.Kind != TopUp || !isKnown(t) {
@@ -148,8 +152,8 @@ func (c *Chain) dropDone(files []unsentFile) (toCome map[*Transfer]uint64) {
 			}
 			topUp := &left[len(left)-1]
 			topUp.Total += brought[t.Validator]
-			gwei := min(t.Gwei, topUp.Total-min(topUp.Total, o.kept(c.stake(t.Validator))+earlier[t.Validator]))
-			if gwei <= min(t.Gwei/2, slackGwei) && !isUnsure[t.Validator] {
+			gwei := topUp.lacking(o.kept(c.stake(t.Validator))+earlier[t.Validator], withdrawn[t.Validator])
+			if gwei == 0 && !isUnsure[t.Validator] {
 				left = left[:len(left)-1]
 				continue
 			}
@@ -158,6 +162,17 @@ func (c *Chain) dropDone(files []unsentFile) (toCome map[*Transfer]uint64) {
 		files[i].Transfers = left
 	}
 	return toCome
+}
+
+// lacking returns how much of a top-up a validator's stake does not show. Its last withdrawal may have been sent or not, so
+// the stake is held against each case. Where two cases look alike, the top-up counts as unsent.
+func (t Transfer) lacking(stake, withdrawn uint64) uint64 {
+	near, short := min(t.Gwei/2, slackGwei), t.Total-min(t.Total, stake)
+	isOnlyWithdrawn := short <= withdrawn+near && (short > t.Gwei+near || withdrawn+near < t.Gwei)
+	if short <= near || isOnlyWithdrawn {
+		return 0
+	}
+	return min(short, t.Gwei)
 }
 
 // writtenSet is one folder under requests/.
@@ -197,7 +212,6 @@ func readSets(poolDir string, isWanted func(name string) bool) (all []writtenSet
 func isOfWithdrawals(name string) bool { return strings.HasPrefix(name, Withdrawals+"-") }
 
 // readWritten returns the files that the store has noted, after those of this folder that it has not.
-// Withdrawals only make room, so none counts before it is sent.
 func (c *Chain) readWritten(ctx context.Context, node Registry, f Files) (all []unsentFile, _ error) {
 	if f.Dir == "" {
 		return nil, nil
@@ -239,9 +253,10 @@ func (c *Chain) keepUnsent(files []unsentFile) {
 	for topUp, gwei := range c.dropDone(files) {
 		topUp.Gwei = gwei
 	}
+	isIdle := func(t Transfer) bool { return t.Kind == Withdrawal || !c.takes(t) } // a withdrawal only makes room
 	c.writtenInto = map[duty.ValidatorIndex]writtenHeir{}
 	for _, file := range files {
-		if file.Transfers = slices.DeleteFunc(file.Transfers, func(t Transfer) bool { return !c.takes(t) }); len(file.Transfers) > 0 {
+		if file.Transfers = slices.DeleteFunc(file.Transfers, isIdle); len(file.Transfers) > 0 {
 			c.written = append(c.written, file)
 		}
 		for _, t := range file.Transfers {
