@@ -6,8 +6,8 @@
 
 **Cause.** The first form of [the forecast](../decisions/one-forecast.md) compared the bare balance, which consolidations and withdrawals also change, and kept its note only in the store.
 
-**Fix.** It compares the stake once all that is pending is done. Each consolidation that leaves a file raises the total. The folder keeps a copy of the note. That alone did not pass the second case, whose withdrawal no block had yet: the stake is now also held against the validator's last written withdrawal.
+**Fix.** It compares the stake once all that is pending is done. Each consolidation that leaves a file raises the total. The folder keeps a copy of the note. That alone did not pass the second case, whose withdrawal no block had yet: the stake is now also held against the validator's last written withdrawal, and against a consolidation whose source may have exited instead (later-withdrawal-revives-a-top-up, exited-source-revives-a-top-up).
 
 **Cost.** A top-up of type 0x01 counts only once it is sent, since the sweep leaves no trace of it. Beside a withdrawal of about the same amount, or several that the chain did not show when it was written, a sent top-up still looks unsent until its file is moved away.
 
-**Test.** `TestNeitherAConsolidationNorAWithdrawalHidesWhetherATopUpWasSent`, `TestATopUpIsToldFromAWithdrawalThatWasOnlyWritten`.
+**Test.** `TestNeitherAConsolidationNorAWithdrawalHidesWhetherATopUpWasSent`, `TestATopUpIsToldFromAWithdrawalThatWasOnlyWritten`, `TestAConsolidationWhoseSourceHasExitedInsteadRevivesNoTopUp`.

@@ -8,7 +8,7 @@ Each ran once on real processes, and once with its control. All passed.
 
 - The forecast: izar-targets-a-thiefs-validator, consolidates-into-a-worn-key, izar-drops-stake-that-was-brought-in, second-folder-exits-a-needed-target, second-folder-stops-a-queued-target, broadcast-exits-an-izar-target, two-files-overfill-one-target, queued-consolidations-overfill-a-target, create-writes-a-deposit-too-late-for-izar, check-ignores-unswept-stake, check-passes-a-dropped-outside-consolidation, new-target-drops-a-stopped-source.
 - The exits and backups: applied-exit-of-all-leaves-validators, stuck-node-leaves-exits-unsaved, hung-node-holds-up-urgent-exits, hung-first-node-holds-up-a-broadcast, check-counts-outdated-backups.
-- The first attack on the forecast: the six cases of [L3216](../bugs/L3216.md) and [L3217](../bugs/L3217.md). One still showed after the first fix, and passed after a second.
+- The first attack on the forecast: the six cases of [L3216](../bugs/L3216.md) and [L3217](../bugs/L3217.md). One still showed after the first fix, and passed after a second. So did two more forms of it.
 
 The first list was run with its controls before those last fixes, and only in part again after them.
 Three cases have only a note. Our own tests, and scripts on real processes that follow the notes, pass: exit-of-a-target-unstakes-its-sources, top-up-overfills-a-target and check-passes-consolidations-over-the-cap.
@@ -37,4 +37,5 @@ A second reader (a model) read these, and found that they demand the same refusa
 | `TestTheCheckCountsDepositsThatWait` | The simulated chain's own queue of deposits stands in for a proxy |
 | those of `pool/requests` that called `Consolidate`, `Exit`, `Forget` or `ChooseTarget` | They call `Settle` or `Chooser` too, as the command does. A pending consolidation is a validator, and no longer a sum. One message names the target, and the case of an exit has the target's own registration too |
 | those of `lab/virtual` that called `CheckNoSourcesStay` | They call `CheckExits` |
+| `TestAnswersFitTheOpenAPIDescription` | It tries one more route. No second reader has read that line |
 | the stand-ins for a beacon node in `pool/coordinator` and `lab/histories` | They answer the forecast's questions |

@@ -172,6 +172,9 @@ func (o *poolOptions) requestCommand(kind, short string, endsValidator bool, h *
 					err = fmt.Errorf("nothing was written, since %w", err)
 				}
 			}
+			if voided := chain.MayBeVoided(all); err == nil && voided != nil {
+				cmd.PrintErrf("WARNING: %s.\n", cli.Printable(voided.Error()))
+			}
 			if err == nil && len(all) > 0 {
 				err = p.priceAndWrite(ctx, chain, kind, first, all, *fee)
 			}

@@ -347,6 +347,26 @@ func TestATopUpIsToldFromAWithdrawalThatWasOnlyWritten(t *testing.T) {
 	}
 }
 
+func TestAConsolidationWhoseSourceHasExitedInsteadRevivesNoTopUp(t *testing.T) {
+	for _, sourcesGwei := range []uint64{32e9, 0} { // before and after it is paid out
+		c := compounding(32, 32)
+		target, source := c.Stakes[0], c.Stakes[1]
+		consolidation := must(c.Consolidate(source, target)).Transfer
+		topUps, _, _ := c.TopUps(c.Stakes[:1], 8e9)
+		target.Gwei, source.Gwei, source.Status = 40e9, sourcesGwei, exiting
+		c.keepUnsent([]unsentFile{{Transfers: []Transfer{consolidation}}, {Transfers: topUps}})
+		_, err := c.settled(c.Exit(target))
+		expectSays(t, err, "<nil>")
+	}
+}
+
+func TestAnExitRequestNamesAWithdrawalThatWouldVoidIt(t *testing.T) {
+	c := compounding(100, 100)
+	c.keepUnsent([]unsentFile{{Path: "withdraw-1", Transfers: []Transfer{c.Stakes[0].transfer(Withdrawal, c.Stakes[0], 8e9)}}})
+	expectSays(t, c.MayBeVoided([]Request{must(c.Exit(c.Stakes[0]))}), "withdraw-1")
+	expectSays(t, c.MayBeVoided([]Request{must(c.Exit(c.Stakes[1]))}), "<nil>")
+}
+
 func TestAPendingWithdrawalMakesNoRoom(t *testing.T) {
 	c := compounding(2000)
 	c.Stakes[0].LeavingGwei = 500e9

@@ -135,7 +135,8 @@ func (c *Chain) dropDone(files []unsentFile) (toCome map[*Transfer]uint64) {
 				withdrawn[t.Validator], lastWithdrawal[t.Validator] = t.Gwei, i
 			case t.Kind == Consolidation && !isKnown(t):
 				isUnsure[t.Target] = true
-			case t.Kind == Consolidation && !c.takes(t) && !isCounted[t.Validator]:
+			case t.Kind != Consolidation || c.takes(t) || isCounted[t.Validator]:
+			case c.stake(t.Validator).goesInto(c.stake(t.Target)) || c.stake(t.Validator).Gwei < slackGwei: // or it has exited instead
 				brought[t.Target], isCounted[t.Validator] = brought[t.Target]+t.Gwei, true
 			}
 		}
@@ -152,7 +153,8 @@ func (c *Chain) dropDone(files []unsentFile) (toCome map[*Transfer]uint64) {
 			}
 			topUp := &left[len(left)-1]
 			topUp.Total += brought[t.Validator]
-			gwei := topUp.lacking(o.kept(c.stake(t.Validator))+earlier[t.Validator], withdrawn[t.Validator])
+			stake := o.kept(c.stake(t.Validator)) + earlier[t.Validator]
+			gwei := min(topUp.lacking(stake, withdrawn[t.Validator]), topUp.lacking(stake, brought[t.Validator]))
 			if gwei == 0 && !isUnsure[t.Validator] {
 				left = left[:len(left)-1]
 				continue
@@ -164,12 +166,12 @@ func (c *Chain) dropDone(files []unsentFile) (toCome map[*Transfer]uint64) {
 	return toCome
 }
 
-// lacking returns how much of a top-up a validator's stake does not show. Its last withdrawal may have been sent or not, so
-// the stake is held against each case. Where two cases look alike, the top-up counts as unsent.
-func (t Transfer) lacking(stake, withdrawn uint64) uint64 {
+// lacking returns how much of a top-up a validator's stake does not show. The total may be too high by some doubtful Gwei,
+// such as a withdrawal's, so the stake is held against each case. Where two look alike, the top-up counts as unsent.
+func (t Transfer) lacking(stake, doubtful uint64) uint64 {
 	near, short := min(t.Gwei/2, slackGwei), t.Total-min(t.Total, stake)
-	isOnlyWithdrawn := short <= withdrawn+near && (short > t.Gwei+near || withdrawn+near < t.Gwei)
-	if short <= near || isOnlyWithdrawn {
+	lacksOnlyThose := short <= doubtful+near && (short > t.Gwei+near || doubtful+near < t.Gwei)
+	if short <= near || lacksOnlyThose {
 		return 0
 	}
 	return min(short, t.Gwei)
@@ -255,7 +257,13 @@ func (c *Chain) keepUnsent(files []unsentFile) {
 	}
 	isIdle := func(t Transfer) bool { return t.Kind == Withdrawal || !c.takes(t) } // a withdrawal only makes room
 	c.writtenInto = map[duty.ValidatorIndex]writtenHeir{}
+	c.withdrawalFiles = map[duty.ValidatorIndex]string{}
 	for _, file := range files {
+		for _, t := range file.Transfers {
+			if t.Kind == Withdrawal {
+				c.withdrawalFiles[t.Validator] = file.Path
+			}
+		}
 		if file.Transfers = slices.DeleteFunc(file.Transfers, isIdle); len(file.Transfers) > 0 {
 			c.written = append(c.written, file)
 		}
@@ -285,6 +293,18 @@ func (c *Chain) withWritten() *Chain {
 		all = append(all, file.Transfers...)
 	}
 	return c.with(all...)
+}
+
+// MayBeVoided names a written withdrawal that would have the chain ignore an exit or a consolidation, if it came first.
+// That is no reason to refuse, since it may have been paid long ago, and the chain keeps no trace of it.
+func (c *Chain) MayBeVoided(all []Request) error {
+	for _, t := range TransfersIn(all) {
+		if path, has := c.withdrawalFiles[t.Validator]; has {
+			return fmt.Errorf("%q withdraws from validator %d. If that is still unsent, do not send it: "+
+				"the chain ignores this request while a withdrawal is pending", path, t.Validator)
+		}
+	}
+	return nil
 }
 
 // FileThatRegisters returns an unsent file that registers a validator's own key, or "".
