@@ -22,7 +22,7 @@
 - A file of a folder with another store, and for `pool broadcast`, which opens no store, one that another folder has written since this one last did.
 - An unsent top-up from before this release, or of type 0x01.
 - For one slot, a request that the latest block has both taken and handed on, unless a known file has it.
-- Whether a withdrawal's file was sent and paid, or is unsent and would void an exit (unsent-withdrawal-voids-the-exit). `pool request` only warns of it. Noting the stake, as for a top-up, is the fix to try.
+- Whether a withdrawal's file was sent and paid, or is unsent and would void an exit ([W3218](../bugs/W3218.md)).
 - A written registration of a validator that has one already, since nothing shows which of the two is later.
 - Under Izar, a queued request of an outside validator that no list names.
 

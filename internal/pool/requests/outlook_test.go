@@ -15,6 +15,7 @@ import (
 	"github.com/splitkey/splitkey/internal/eth/duty"
 	"github.com/splitkey/splitkey/internal/eth/request"
 	"github.com/splitkey/splitkey/internal/lab/chain"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/ledger"
 )
 
@@ -365,6 +366,16 @@ func TestAnExitRequestNamesAWithdrawalThatWouldVoidIt(t *testing.T) {
 	c.keepUnsent([]unsentFile{{Path: "withdraw-1", Transfers: []Transfer{c.Stakes[0].transfer(Withdrawal, c.Stakes[0], 8e9)}}})
 	expectSays(t, c.MayBeVoided([]Request{must(c.Exit(c.Stakes[0]))}), "withdraw-1")
 	expectSays(t, c.MayBeVoided([]Request{must(c.Exit(c.Stakes[1]))}), "<nil>")
+}
+
+func TestNoExitIsRequestedThatAnUnsentWithdrawalWouldVoid(t *testing.T) {
+	known.Bug(t, "W3218", "the exit is written")
+	c := compounding(100)
+	s := c.Stakes[0]
+	c.keepUnsent([]unsentFile{{Path: "withdraw-1", Transfers: []Transfer{must(c.Withdraw(s, 8e9)).Transfer}}})
+	if _, err := c.settled(c.Exit(s)); err == nil {
+		t.Error("the exit is written")
+	}
 }
 
 func TestAPendingWithdrawalMakesNoRoom(t *testing.T) {
