@@ -31,11 +31,12 @@ The lab's Nimbus now doubts a finalised block without a payload, and each dialec
 |---|---|---|
 | `TestRealTekuRefusesARepeatedEnvelope` | tells the log's requests by their form, since those now go by root too. The bound is the same | yes |
 | `TestTheExcuseForOneBlocksPayloadCoversNoOtherHeader` | sets the new record | yes |
-| `TestABidCountsOnlyOnceItsOwnPayloadIsValidated` | also demands the head's event | asked |
+| `TestABidCountsOnlyOnceItsOwnPayloadIsValidated` | also demands the head's event | yes |
 | `model/proofs` | has optimistic blocks under Gloas, and three more controls | yes |
 | `tbls/bulk_test.go`, `TestLanesChangeNoProductOfPairings`, three lines of the lanes' bounds | deleted with the code that they tested | yes |
-| the fake node of `latenode_test.go` | refuses a false block with `ErrBadBlock`, in place of the text "status 400" | asked |
-| the lab's `SetClaim` | hashes each block anew, so that a proof shows the claim | asked |
-| `TestABlockLandsAfterAnOutageThatCostItsPreferences` | has lost its mark | asked |
+| the fake node of `latenode_test.go` | refuses a false block with `ErrBadBlock`, in place of the text "status 400" | yes |
+| the lab's `SetClaim` | hashes each block anew, so that a proof shows the claim | yes |
+| `TestABlockLandsAfterAnOutageThatCostItsPreferences` | has lost its mark | yes |
+| the mutant `claim-final-for-want-of-state` | plants its bug by a return, since it now looped | yes |
 
 `TestAnOperatorCountsItsRightVotesAsTheChainLaterShows` failed on two more requests for headers. The product was changed, and not the test.
