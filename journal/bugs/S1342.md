@@ -28,5 +28,6 @@ So a crash of one member brings the slashing back, and one liar stops each membe
 - *The beacon node's own execution node lies, and a proposer helps.* The beacon node then takes an invalid payload for valid, and so says something false itself.
 - *Finality is reverted.* Every honest node then shows a finalised chain with no switch, so no reading of the chain can tell. A member that has stored the earlier final records gives no view. A restored one has not.
 - *A member on v0.3.1* checks no proof, and counts as deceived by its execution node alone.
+- *Honest nodes on an abandoned fork.* To delete the view that rests on half-full slots would close it. That [was measured](../evidence/absences.md#views-that-rest-on-half-full-slots), and stops a committee after two reboots without finality.
 
 **Test.** `TestOneLyingNodeThatThreeMembersShareClearsNobody`, the tests of `logkeeper/prove_test.go`, and six mutants. `TestMembersWhoseNodesBothLieCannotTellAMoveFromNone` has the two worlds of the assumption. Reverted finality looks like its second world.

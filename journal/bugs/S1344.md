@@ -30,6 +30,8 @@ But a member also loses all links when its peers restart together. In virtual ti
 Each is one run. So proven starts of some members would lock out a member that never stopped. Under Izar it would lose its leaves too, and a real network's short outage would do the same; neither was run, and the lab's `isolate` drops frames and keeps the links.
 Nor does it close run 3, in which A's link to C was never used, and L can keep its own alive.
 
+**Narrowed.** A second reader (a model) saw that a process can sleep for seconds while it waits for a block, so that an older snapshot missed no timer. It now wakes every 250 ms while a duty is open, which bounds such a snapshot at 1.25 s. A tick all the time would have made 48 wakings a slot where there are 12, and guards nothing more: a slot with no open duty has nothing to sign twice. `TestAPauseOfOverASecondIsNoticedWhileADutyIsOpen` shows it. With clocks that stood still it is [S3007](S3007.md).
+
 **A lead.** Count the loss only if the peers come back as the same processes, and say that a link of ours ended after more bytes than we know of. That tells a rollback from a restart or an outage. It needs a word in the link's greeting, which v0.3.1 lacks, and f + 1 such peers, or one liar could make a start.
 
 **In the model,** `unnoticed` in `model/keeper` is run 3. It has a double vote after 27,467 states.

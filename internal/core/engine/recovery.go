@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/splitkey/splitkey/internal/core/slashing"
 	"github.com/splitkey/splitkey/internal/core/wire"
@@ -43,6 +44,22 @@ func (e *Engine) obeyRecovery() {
 	} else if orders.SavePlans != 0 && e.slot != nil {
 		e.slot.advanceAll() // a plan for any slot of the epoch can allow a duty that is no attestation
 	}
+}
+
+// watchPause is the longest that we sleep while a duty is open. Our original may sign it while we are a saved snapshot,
+// and only a timer that is late shows one whose clocks have run on.
+const watchPause = 250 * time.Millisecond
+
+// nextWatch returns when to look at the clocks for that, or zero.
+func (e *Engine) nextWatch() time.Time {
+	s, now := e.slot, e.step.Now.Wall
+	if !now.Before(s.watchAt) {
+		s.watchAt, s.isWatched = now.Add(watchPause), e.OwesDuties()
+	}
+	if !s.isWatched {
+		return time.Time{}
+	}
+	return s.watchAt
 }
 
 func (e *Engine) onClocksRead(answer ClocksRead) {

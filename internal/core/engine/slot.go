@@ -43,6 +43,9 @@ type slot struct {
 	taskByID map[wire.Instance]*task
 	fetcher  fetcher
 	voted    map[wire.Instance]duty.Message // what each dropped task voted for. The aggregate's query names that vote
+
+	watchAt   time.Time // see Engine.nextWatch
+	isWatched bool
 }
 
 // working reports whether there is a task that can still be done.

@@ -17,6 +17,7 @@ import (
 // A later process takes the record for a vote that was signed. That costs no duty, since it signs nothing in the slot of
 // its start. But a source that is too high would bind it for as long as the chain does not finalise, and one node's word
 // must not do that. So a higher source goes ahead only once we have recorded a vote with it, which a committee has decided.
+// That may have been another committee, or a wrong source. So Tidy takes back each such record that no vote has followed.
 
 // expected is the attestations of the present slot whose records are not yet staged.
 type expected struct {
@@ -67,9 +68,33 @@ func (s *Store) stageAhead(e entry, slot duty.Slot) {
 	s.memory.Lock()
 	defer s.memory.Unlock()
 	if s.ahead == nil || s.aheadFor != slot {
+		s.bindsInVain = s.bindsUnsigned()
 		s.ahead, s.aheadFor = map[tbls.PublicKey]entry{}, slot
 	}
 	if merged := s.table.find(e.validator).with(e); s.ahead[e.validator] != merged {
 		s.ahead[e.validator], s.staged = merged, append(s.staged, merged)
 	}
+}
+
+// bindsUnsigned reports whether the log has a source for some key that no vote of that key has had.
+func (s *Store) bindsUnsigned() bool {
+	for key, e := range s.ahead {
+		if e.watermark.Source > s.table.find(key).watermark.Source {
+			return true
+		}
+	}
+	return s.bindsInVain
+}
+
+// BindsInVain reports whether Tidy would take a record back. It never waits for the disk.
+func (s *Store) BindsInVain() bool {
+	s.memory.Lock()
+	defer s.memory.Unlock()
+	return s.shouldTakeBack()
+}
+
+// shouldTakeBack reports whether to rewrite the log for that. A large one must first have grown by an eighth.
+func (s *Store) shouldTakeBack() bool {
+	keys := len(s.table.entries)
+	return (keys <= spareEntries || s.logged >= keys+keys/8) && s.bindsUnsigned()
 }

@@ -18,6 +18,7 @@ type aheadRig struct {
 	*slashing.Guard
 	t       *testing.T
 	disk    *memdisk.Disk
+	store   *slashing.Store
 	seats   []*cluster.Validator
 	syncs   int
 	failing bool
@@ -25,7 +26,10 @@ type aheadRig struct {
 
 func newAheadRig(t *testing.T) *aheadRig {
 	r := &aheadRig{t: t, disk: memdisk.New()}
-	r.Guard = guardOn(t, r.disk)
+	r.store = openStore(t, r.disk)
+	r.Guard = slashing.NewGuard(r.store, decimalChain)
+	r.OpenFrom(0)
+	r.SetView(tidewell, shared)
 	for i := range byte(3) {
 		v := &cluster.Validator{Pool: tidewell, Operators: members, PublicKey: tbls.PublicKey{i}}
 		r.seats = append(r.seats, v)
@@ -109,4 +113,25 @@ func TestEachCommittedVoteIsDurableWhateverHasGoneAhead(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Without finality, a later process could otherwise never vote with the chain's source again.
+func TestASourceThatWentAheadOfNoVoteIsTakenBack(t *testing.T) {
+	r := newAheadRig(t)
+	r.expect()
+	noError(t, errors.Join(r.Record(r.seats[0], 53, voteIn(53, 4)), r.Commit()))
+	r.store.Tidy()
+	for i, want := range []duty.Watermark{slashing.WatermarkAfter(voteIn(53, 4)), {}, {}} {
+		if got := r.durable(r.seats[i]); got != want {
+			t.Errorf("the disk has %+v for validator %d", got, i)
+		}
+	}
+	r.syncs = 0
+	if r.store.Tidy(); r.syncs > 0 {
+		t.Error("the log is rewritten again")
+	}
+	noError(t, errors.Join(r.Record(r.seats[1], 53, voteIn(53, 4)), r.Commit()))
+	if got := r.durable(r.seats[1]); got != slashing.WatermarkAfter(voteIn(53, 4)) {
+		t.Errorf("after a late vote the disk has %+v", got)
+	}
 }

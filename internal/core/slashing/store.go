@@ -36,13 +36,14 @@ type Store struct {
 	asideName string
 	leaves    leafLog
 
-	memory   sync.Mutex // never held during I/O
-	table    table
-	staged   []entry
-	spare    []entry // the last that were taken, whose memory staged takes in turn
-	stamping stamping
-	ahead    map[tbls.PublicKey]entry // a key's last in the log or staged, which the table may lack: see ahead.go
-	aheadFor duty.Slot
+	memory      sync.Mutex // never held during I/O
+	table       table
+	staged      []entry
+	spare       []entry // the last that were taken, whose memory staged takes in turn
+	stamping    stamping
+	ahead       map[tbls.PublicKey]entry // a key's last in the log or staged, which the table may lack: see ahead.go
+	aheadFor    duty.Slot
+	bindsInVain bool // as bindsUnsigned, of the records of earlier slots
 
 	writer  sync.Mutex // taken before memory
 	log     disk.File  // nil unless all in the file is known to be durable
@@ -218,9 +219,10 @@ func (s *Store) Tidy() {
 	defer s.writer.Unlock()
 	s.tidied = true
 	s.memory.Lock()
-	isDue := s.outgrows(mostGrowth)
+	isDue := s.outgrows(mostGrowth) || s.shouldTakeBack()
 	s.memory.Unlock()
 	if isDue {
+		_ = s.closeLog() // all in it is durable, and the commit replaces it
 		_ = s.commit(mostGrowth)
 	}
 }
@@ -250,7 +252,7 @@ func (s *Store) unwritten(growth int) (entries []entry, whole bool, _ stamping) 
 	defer s.memory.Unlock()
 	whole = s.log == nil || s.outgrows(growth)
 	if entries, s.staged = s.staged, nil; whole {
-		s.ahead = nil // the new log will lack them
+		s.ahead, s.bindsInVain = nil, false // the new log will lack them
 		return slices.DeleteFunc(slices.Clone(s.table.entries), isBlank), true, s.stamping
 	}
 	s.staged, s.spare = s.spare[:0], nil

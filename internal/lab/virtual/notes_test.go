@@ -42,7 +42,7 @@ func TestUnderIzarNoNotedLeafOutlastsASnapshotOrACut(t *testing.T) {
 				var before, after chain.Tally
 				for s, slot := range must(n.Lab.Stats(n.T.Context())).Slots {
 					tally := &before
-					if s > 13 {
+					if s > 13 || s == 13 && end != nil { // the cut ends a slot later
 						tally = &after
 					}
 					tally.Owed, tally.Landed = tally.Owed+slot.Proposals.Owed, tally.Landed+slot.Proposals.Landed

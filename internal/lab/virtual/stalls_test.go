@@ -55,3 +55,15 @@ func TestAStallCostsEachPeerOneQuestionOneClockAndOneAnswer(t *testing.T) {
 		n.ExpectAllLanded(0, 8)
 	})
 }
+
+// A snapshot whose clocks have run on looks like this pause. Its original may have signed the slot's votes meanwhile.
+func TestAPauseOfOverASecondIsNoticedWhileADutyIsOpen(t *testing.T) {
+	t.Parallel()
+	const scenario = `{validators: 8, slots: 8, slots_per_epoch: 4, proposal_share: 0, events: [
+		{at: 5, for: 1, who: all, do: late_block, lag_ms: 3500}, {at: 5.1, for: 0.11, who: {ids: [1]}, do: pause}]}`
+	virtual.Run(t, virtual.Options{Scenario: scenario}, func(n *virtual.Network) {
+		if n.RunTo(6.5); n.Operator(1).Status().StartSlot != n.Slot(5) {
+			n.T.Error("a pause of 1.3 s has made no start")
+		}
+	})
+}

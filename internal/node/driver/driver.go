@@ -201,7 +201,9 @@ func (d *Driver) perform(action engine.Action) {
 	case engine.LimitAnswer:
 		d.limit = a
 	case engine.Settled:
-		d.settle(a.Traces)
+		if d.settle(a.Traces); d.folder.Store.BindsInVain() {
+			d.writes.push(write{tidy: true})
+		}
 	case engine.Caught:
 		d.duties.Caught(a)
 	case engine.Notice:
