@@ -4,7 +4,7 @@ What was checked of [P3300](../bugs/P3300.md) to [P3314](../bugs/P3314.md), [W14
 
 ## Reruns
 
-Each case that those files name passed once on real processes, and once with its control, but for json-list-names-other-validators, whose script we do not have.
+Each case that those files name, and repeat-succeeds-with-its-mandate-dropped, passed once on real processes, and once with its control, but for json-list-names-other-validators, whose script we do not have.
 
 Each new test failed on v0.4.0's code, or for P3313 and P3314 on the code before their fixes, but for these:
 
@@ -30,10 +30,11 @@ A second reader (a model) read each, and had no objection.
 
 ## Costs
 
-A list of 40,000 validators is read in 0.8 s, as CSV or as JSON: one run each, on four busy cores. The old reader was not timed.
+A list of 40,000 validators is read in 0.8 s, as CSV or as JSON: one run each, on four busy cores. The old reader was not timed. The other costs stand in each bug's file, and none was measured.
 
 ## Not done
 
+- A copy of the folder that shares the payer can still replace a notice, until the owner's folder sends it again. Until the hot key is replaced, a thief's plan in a shared store is ordered like a colleague's.
 - No report of 40,000 validators was run. `TestTheFolderKeepsWhenEachResharingBegan` takes three, one at a time, through the same code.
 - [P1823](../bugs/P1823.md) is as it was. Its fix needs a reader of each fork's state, and a simulated chain whose state roots are true.
 - A thief of the hot key can still forge an old import's claim, and deny a validator its leanXMSS key. One absent new member still keeps all old shares unerased. No fix was tried, and no test is marked.
