@@ -19,6 +19,15 @@ These are possible duties that landed, in virtual time.
 
 The last five are a tester's (a model's). So a cut of over f members that begins before an epoch's last slot, or that leaves them no node for over a slot, costs what a reboot does. So does such a cut of one member beside a dead one. The scenario format does not excuse those duties. Under Izar, any cut that outlasts its slot also costs the leaves, which is [M1160](../bugs/M1160.md). A cut of at most f members beside healthy others has cost nothing in any scenario. storm.yaml was not run.
 
+That tester has measured four more costs, as all duties that landed. None is mended.
+
+| Scenario | Before | After |
+|---|---|---|
+| Beside a dead member, a process is launched 3.4 s before an epoch, and its slow disk takes over 2 s to open. It is unheard meanwhile, so its start moves into that epoch | 160 | 127 |
+| A restart 0.6 s before an epoch, while all nodes are 3 s late | 155 | 127 |
+| Beside a dead member, all nodes are down for 1.3 slots over an epoch's start, without finality | 155 | 90, until a vouch |
+| Two blips in a row | 160 | 122 |
+
 ## Work
 
 By the budgets' tests, an idle operator has 2.25 frames and 3.3 datagrams a slot, where it had under 0.3 and 0.37, and wakes 11.6 times, where the budget was 10.2. A duty of that test has 31.4 frames and 37.1 datagrams, where the budgets were 29 and 33.7. The budgets rose to 2.35, 3.5, 12.2, 33 and 39.5, and by 50 allocations a slot. The CPU was not measured, and no large network was run.

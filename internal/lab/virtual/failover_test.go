@@ -140,3 +140,10 @@ func TestSlowNodesSlowLinksAndBriefCutsAreNoAbsence(t *testing.T) {
 		})
 	}
 }
+
+func TestALateContactUnderAClockThatIsAheadClosesNoLaterSlot(t *testing.T) {
+	t.Parallel()
+	const scenario = `{slots: 24, slots_per_epoch: 8, events: [{at: 0, who: {ids: [4]}, do: kill},
+		{at: 3.5, for: 4, who: {ids: [1]}, do: clock, offset_ms: 3600000}, {at: 5.95, for: 0.3, who: {ids: [1]}, do: isolate}]}`
+	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) { n.ExpectAllLanded(16, 24) })
+}
