@@ -13,3 +13,5 @@
 **Cost.** About a dozen small requests for each node.
 
 **Tests.** `TestTheDoctorObjectsToTheRefusalOfEachRouteThatAnOperatorTakes` records a running operator's routes under Fulu, Gloas and Heze, in the plain dialect, and refuses each in turn. It found `eth_call` and the request for an envelope untried, beside the cases. Also `TestTheDoctorKnowsWhatAForkNeedsOfEachNode`.
+
+**A tester's attack** (a model) showed that a redirect passed for the node's refusal. That is mended. A route that a proxy answers with 200, 415 or 500 still passes: the probe sends nonsense, and what each client answers to that was not tried.

@@ -117,6 +117,7 @@ func TestTheDoctorKnowsWhatAForkNeedsOfEachNode(t *testing.T) {
 	}{
 		"a limit on envelopes":    {refusing(envelopes, 1<<20, http.StatusRequestEntityTooLarge), "large blocks fail", "fulu"},
 		"a proxy with no way":     {refusing("POST /eth/v1/validator/proposer_preferences", 0, http.StatusBadGateway), "rehearsal fail", "fulu"},
+		"one that redirects":      {refusing("POST /eth/v2/beacon/pool/attestations", 0, http.StatusTemporaryRedirect), "routes fail", ""},
 		"no blocks for the proof": {refusing("GET /eth/v2/beacon/blocks/N", 0, http.StatusForbidden), "rehearsal fail", "fulu"},
 		"an old execution client": {answering("eth_config", http.StatusOK, `{"jsonrpc": "2.0", "result": {"next": null}}`), "its half", "fulu"},
 		"one that is not heard":   {refusing("eth_config", 0, http.StatusForbidden), "not known whether", "fulu"},
