@@ -4,17 +4,17 @@ What was checked of [the one forecast](../decisions/one-forecast.md).
 
 ## The cases
 
-Each ran once on real processes, and once with its control. All passed.
+Each passed on real processes, with and without its control.
 
 - The forecast: izar-targets-a-thiefs-validator, consolidates-into-a-worn-key, izar-drops-stake-that-was-brought-in, second-folder-exits-a-needed-target, second-folder-stops-a-queued-target, broadcast-exits-an-izar-target, two-files-overfill-one-target, queued-consolidations-overfill-a-target, create-writes-a-deposit-too-late-for-izar, check-ignores-unswept-stake, check-passes-a-dropped-outside-consolidation, new-target-drops-a-stopped-source.
 - The exits and backups: applied-exit-of-all-leaves-validators, stuck-node-leaves-exits-unsaved, hung-node-holds-up-urgent-exits, hung-first-node-holds-up-a-broadcast, check-counts-outdated-backups.
 - The first attack on the forecast: the six cases of [L3216](../bugs/L3216.md) and [L3217](../bugs/L3217.md). One still showed after the first fix, and passed after a second. So did two more forms of it.
 
-The first list was run with its controls before those last fixes, and only in part again after them.
+The controls ran before the last of those fixes, and those of the two later forms not at all. The first list and the two hung nodes passed again on the last code.
 Three cases have only a note. Our own tests, and scripts on real processes that follow the notes, pass: exit-of-a-target-unstakes-its-sources, top-up-overfills-a-target and check-passes-consolidations-over-the-cap.
 
 `TestDrawnPoolsPassTheCheckOnlyIfAllStakeCrosses` fails for 26 of 400 pools on `271d28d6`, with the new simulated chain and a thin adapter to the old functions. Now none fails. Its owner sends no file after that file's target has exited, so it says nothing of stale files.
-The other new tests of `pool/requests` use the new functions, and were not run on the old code.
+The other new tests of `pool/requests` use the new functions, and were not run on the old code. Nor were those of the exits, the backups and the members' deposits.
 
 ## Costs
 
