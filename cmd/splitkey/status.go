@@ -49,9 +49,10 @@ The exit code is 1 if the operator does not answer, if any of its validators can
 and a problem that does not pass by itself.
 
 --can-stop says no if a validator would stop without this operator, if a proposal falls in the absence, if a short absence
-would span an epoch boundary, or if it is the last forwarder that somebody can count on. It also says no while it cannot tell,
-for up to two epochs after any member's start. It counts on no peer that lacks shares, cannot read a pool's log, has a full
-disk or an old head, or is handing over.
+would span an epoch boundary, or if it is the last forwarder or carrier of a detour that somebody can count on. Validators
+count that have stopped already, await a move, a check or their activation, or have exited with a sync seat. It also says no
+while it cannot tell, for up to two epochs after any member's start. It counts on no peer that lacks shares, cannot read a
+pool's log, has a full disk or a head two slots behind ours, or is handing over.
 A reservation lasts as long as --for, from 1 to 15 minutes, or until a stop or "splitkey restart". It outlasts a crash, and
 stops no duty and no command. A peer of v0.3.1 hears no meanwhile, but behind NAT it counts on forwarders that have one.
 GET /v1/can-stop?for=1m on the status port reserves nothing.`,

@@ -72,14 +72,14 @@ These were not run, unless the verdict says so.
 |---|---|
 | The first block of Gloas is lost if that fork follows Electra directly | Seen in [the ninth check](../evidence/ninth-check.md). Before Fulu no node knows the next epoch's proposers, so no preferences can be signed. Ethereum has Fulu between, and with it the block landed |
 | A witness that starts over four times in a row is answered only once a minute | Seen there too. It is the price of [S7](S7.md), and counts as the restart of [M46](M46.md) meanwhile |
-| `status --can-stop` says yes while over f fellows are away | By design: the validator has stopped anyway. It cannot know that they will be back |
+| `status --can-stop` says yes while over f fellows are away | Fixed: [M3600](M3600.md) |
 | A partly failed `exit --save` advises the same command, which refuses the file | No bug: that refusal says to name another file, and keeps the exits |
 | `splitkey_beacon_node_healthy` is 1 for a stuck node that says it is in sync | By reading, true. `splitkey_beacon_node_head_slot` shows it |
 | `pool status` exits 0 beside validators that a takeover has dropped | Seen. It lists the dropped entries and the cure, and judges only the log's validators |
 | Under Gloas, a node restarts after the last preferences were sent. A restarted node is not told of aggregators again | Not run. By reading, each costs what that node's member alone would have brought |
 | A refusal of over 16 KiB gets round [W83](W83.md) | True, and fixed |
 | `pool refresh` beside an open second import has "nothing to refresh". A new policy hides all dropped ones from the status. `pool sign` shows [S114](S114.md)'s repeated order as "0 new members". `pool stop` leaves its note in a read-only folder | Not settled |
-| `status --can-stop` counts on a fellow that has an open handover, whose disk has just filled, or whose node has been stuck for under an epoch. A sole relay gets a yes between a caller's new line and its next ping | By reading. Seven tries at the first did not bring it about. Not settled |
+| `status --can-stop` counts on a fellow that has an open handover, whose disk has just filled, or whose node has been stuck for under an epoch. A sole relay gets a yes between a caller's new line and its next ping | The stuck node is [M3602](M3602.md). The rest is by reading. Seven tries at the first did not bring it about. Not settled |
 | History 289 fails with "the log decides nothing", also at `b9439d7c` | Run. Two witnesses have lost their files, and the command advises `pool gone`. Only the full histories follow that advice. With it, this one passed 3 runs of 3 |
 
 ## Leads to a slashing at v0.3.0

@@ -31,7 +31,6 @@ func (p openPool) reportResharing(outcome *report.Outcome, err error, idle strin
 	return p.report(outcome, err, func(validators string) {
 		cli.Say(p.cmd, "Reshared %s. The new shares sign from epoch %d; after that, "+
 			"`splitkey pool status` shows who has not erased an old one.", validators, outcome.Epoch)
-		p.sayClashes()
 	}, idle)
 }
 

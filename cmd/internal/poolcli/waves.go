@@ -13,6 +13,8 @@ import (
 	"github.com/splitkey/splitkey/cmd/internal/cli"
 	"github.com/splitkey/splitkey/internal/core/cluster"
 	"github.com/splitkey/splitkey/internal/keys/keyapi"
+	"github.com/splitkey/splitkey/internal/keys/poolstate"
+	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
 	"github.com/splitkey/splitkey/internal/pool/watch"
 )
@@ -80,9 +82,16 @@ func releaseInWords(release string) string {
 	return release
 }
 
-// sayClashes is for a command that has moved seats.
-func (p openPool) sayClashes() {
-	if colouring := p.Colouring(); colouring.Kept && colouring.Clashes > 0 {
+// sayClashes follows each command that may have given seats. It says nothing to a pool that did without colours before.
+func (p openPool) sayClashes(before *poolstate.State) {
+	if before == nil || before.Records == p.State().Records {
+		return
+	}
+	was, is := planner.Pool{Log: before, Operators: before.Operators}, planner.Pool{Log: p.State()}
+	if slices.EqualFunc(was.Committees(), is.Committees(), slices.Equal) {
+		return
+	}
+	if colouring := p.Colouring(); colouring.Clashes > 0 && (colouring.Kept || was.Colouring().Kept) {
 		cli.Say(p.cmd, "Colours: %v.", colouring)
 	}
 }

@@ -2,17 +2,25 @@ package virtual_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"path"
 	"slices"
+	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
+	"github.com/splitkey/splitkey/internal/eth/duty"
+	"github.com/splitkey/splitkey/internal/lab/chain"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 	"github.com/splitkey/splitkey/internal/pool/coordinator"
 	"github.com/splitkey/splitkey/internal/pool/planner"
 	"github.com/splitkey/splitkey/internal/pool/report"
+	"github.com/splitkey/splitkey/internal/pool/watch"
 )
 
 const sevenAndTwoKeys = "{operators: 7, validators: 2, slots_per_epoch: 4, slots: 52, proposal_share: 0}"
@@ -44,7 +52,7 @@ func TestWhoeverIsToldThatItMayStopCostsNoDuty(t *testing.T) {
 				n.RunTo(8)
 				moves, fault := seed < 5 || random.IntN(2) == 0, seed%5
 				next := drawnChange(n, random, moves)
-				n.RunFor(time.Duration(1+random.IntN(90)) * time.Second)
+				n.RunFor(time.Duration(1+random.IntN(3)*random.IntN(45)) * time.Second) // as a rule before the handover
 				old := n.Operators(firstFour...)
 				random.Shuffle(len(old), func(i, j int) { old[i], old[j] = old[j], old[i] })
 				var gone []uint32
@@ -60,7 +68,9 @@ func TestWhoeverIsToldThatItMayStopCostsNoDuty(t *testing.T) {
 					old[0].Kill()
 					gone = append(gone, old[0].ID)
 				}
-				n.RunFor(30 * time.Second)
+				if fault == 1 || fault == 2 { // until the links show it
+					n.RunFor(30 * time.Second)
+				}
 				if fault == 4 {
 					gone = largestWave(n)
 				} else {
@@ -106,6 +116,67 @@ func largestWave(n *virtual.Network) (ids []uint32) {
 		ids = append(ids, uint32(o.ID))
 	}
 	return ids
+}
+
+func TestTwoNewcomersOfAMoveDoNotBothHearYes(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{Scenario: sevenAndTwoKeys, Committee: firstFour}, func(n *virtual.Network) {
+		n.RunTo(8)
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		asking.Go(func() {
+			for range 100 {
+				if time.Sleep(time.Second); len(n.Operator(6).Shares().Pending) > 0 {
+					break
+				}
+			}
+			time.Sleep(n.Chain.SlotLength)
+			expectAdvice(n, "the first", reserve(n, 5), true, "")
+			expectAdvice(n, "the second", reserve(n, 6), false, "operator-5 has reserved")
+			if len(n.Operator(6).Shares().Pending) == 0 {
+				n.T.Error("the shares were not pending")
+			}
+		})
+		n.Pool.Do(func(ctx context.Context, p *coordinator.Pool) (*report.Outcome, error) {
+			return p.Move(ctx, n.Pool.Keys(), []cluster.OperatorID{3, 4, 5, 6})
+		})
+	})
+}
+
+// The lab's chain ends a seat with the exit. So the nodes give the first that is asked for one in the next committee.
+func TestAnExitEndsNoSyncSeat(t *testing.T) {
+	t.Parallel()
+	const scenario = "{validators: 4, slots_per_epoch: 4, slots: 92, proposal_share: 0, sync_committee: 1}"
+	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) {
+		seatOne := virtual.On("/duties/sync/", func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+			if duty.Epoch(must(strconv.Atoi(path.Base(r.URL.Path)))) <= n.Epoch()+2 {
+				next.ServeHTTP(w, r)
+				return
+			}
+			var asked []string
+			must(0, json.NewDecoder(r.Body).Decode(&asked))
+			fmt.Fprintf(w, `{"data":[{"validator_index":%q,"validator_sync_committee_indices":["7"]}]}`, asked[0])
+		})
+		n.Operator(1).Nodes[0].Use(seatOne)
+		n.Pool.Node.Use(seatOne)
+		n.RunTo(0.7)
+		_, keys := importNew(n, 2)
+		n.RunTo(24.7)
+		for _, key := range keys {
+			must(0, n.Lab.Depart(n.T.Context(), chain.Departure{Key: key, Caller: chain.BareKeysAddress}))
+		}
+		n.RunTo(84.5)
+		n.Operator(4).Kill()
+		n.RunTo(87.5)
+		expectAdvice(n, "with a seat", look(n, 1), false, "5 validators would stop without us")
+		expectAdvice(n, "with none", look(n, 2), false, "4 validators would stop without us")
+		pool, node := n.Pool.Onlooker()
+		defer func() { must(0, pool.Close()) }()
+		seen := must(watch.Look(n.T.Context(), must(watch.ReadRoster(n.T.Context(), pool)), node, time.Second))
+		if seen.Signing[watch.Brink] != 5 || seen.Signing[watch.Ended] != 1 {
+			n.T.Errorf("the pool finds %v", seen.Signing)
+		}
+	})
 }
 
 func TestTheOnlyCarrierOfADetourMayNotStop(t *testing.T) {

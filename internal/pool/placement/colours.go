@@ -3,6 +3,7 @@ package placement
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -196,8 +197,12 @@ func ChooseInColours(ops []Operator, sizes []int, rng *rand.Rand) (_ [][]cluster
 	if uncoloured != nil {
 		return plain, uncoloured, err
 	}
-	if err == nil && len(exposingCauses(ops, plain)) == 0 {
-		return plain, fmt.Errorf("with them, a threshold of some committees would share %s", exposing[0]), nil
+	anyway := exposingCauses(ops, plain)
+	for _, cause := range slices.Sorted(maps.Keys(exposing)) {
+		// Two choices that both expose a label differ a little by chance.
+		if err == nil && exposing[cause] > anyway[cause]+anyway[cause]/10 {
+			return plain, fmt.Errorf("with them, a threshold of some committees would share %s", cause), nil
+		}
 	}
 	return coloured, nil, nil
 }
@@ -213,11 +218,12 @@ func evenLoad(ops []Operator, more int) int {
 	})
 }
 
-// exposingCauses returns the labels that a threshold of some committee has. That is worse than a slow upgrade.
-func exposingCauses(ops []Operator, committees [][]cluster.OperatorID) (causes []string) {
+// exposingCauses counts, for each label, the committees in which a threshold has it. That is worse than a slow upgrade.
+func exposingCauses(ops []Operator, committees [][]cluster.OperatorID) map[string]int {
+	causes := map[string]int{}
 	for _, shared := range SharedCauses(Causes(ops), committees) {
 		if shared.Threshold > 0 {
-			causes = append(causes, shared.Cause)
+			causes[shared.Cause] = shared.Threshold
 		}
 	}
 	return causes

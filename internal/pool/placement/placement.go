@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/splitkey/splitkey/internal/core/cluster"
 )
@@ -96,12 +97,33 @@ func chooseCommittees(ops []Operator, sizes []int, inColours bool, rng *rand.Ran
 		r.heedColours(nobody)
 	}
 	r.loosenToFit(sizes)
-	for {
+	// Counting cannot see the colours or the other labels, so only a try shows whom the clients would crowd.
+	blind := sync.OnceValues(func() ([][]cluster.OperatorID, error) {
+		return chooseCommittees(withoutClients(ops), sizes, inColours, rng)
+	})
+	for mostLoad := r.mostLoadForAClient(sum(sizes)); ; copy(r.ops, withRoom) {
 		committees, err := r.seat(sizes, rng)
-		if err == nil || !r.loosenAll(sizes) {
-			return committees, err
+		if err != nil {
+			if !r.loosenAll(sizes) {
+				return nil, err
+			}
+			continue
 		}
-		copy(r.ops, withRoom)
+		if !r.limits(ClientKey, sizes) {
+			return committees, nil
+		}
+		crowded := loadedOver(mostLoad, withRoom, committees)
+		if len(crowded) == 0 {
+			return committees, nil
+		}
+		plain, err := blind()
+		anyway := loadedOver(mostLoad, withRoom, plain)
+		if err != nil || !slices.ContainsFunc(crowded, func(id cluster.OperatorID) bool { return !slices.Contains(anyway, id) }) {
+			return committees, nil
+		}
+		if r.slack[ClientKey]++; !r.limits(ClientKey, sizes) {
+			return plain, nil
+		}
 	}
 }
 

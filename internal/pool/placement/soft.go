@@ -4,6 +4,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/splitkey/splitkey/internal/core/cluster"
 )
 
 // A soft label has the limit of a hard one, plus as little slack as will do. So with three regions, a committee of 4
@@ -38,6 +40,33 @@ func (r *roster) mostLoadForAClient(more int) int {
 	return 2*more/max(serving, 1) + 1
 }
 
+// loadedOver returns the members of some new committees that would have more than so many seats with those.
+func loadedOver(most int, ops []Operator, committees [][]cluster.OperatorID) (over []cluster.OperatorID) {
+	gained := map[cluster.OperatorID]int{}
+	for _, id := range slices.Concat(committees...) {
+		gained[id]++
+	}
+	for _, o := range ops {
+		if gained[o.ID] > 0 && o.Seats+gained[o.ID] > most {
+			over = append(over, o.ID)
+		}
+	}
+	return over
+}
+
+func withoutClients(ops []Operator) []Operator {
+	ops = slices.Clone(ops)
+	for o := range ops {
+		ops[o].Client = ""
+	}
+	return ops
+}
+
+// limits reports whether a soft label still narrows the choice of any of these committees.
+func (r *roster) limits(key string, sizes []int) bool {
+	return r.isSoft(key) && slices.ContainsFunc(sizes, func(size int) bool { return r.mostSharing(key, size) < size })
+}
+
 // loosenToFit gives each soft label the least slack with which, by counting alone, the committees can be seated.
 func (r *roster) loosenToFit(sizes []int) {
 	requests := [][]int{sizes}
@@ -62,7 +91,7 @@ func (r *roster) loosenToFit(sizes []int) {
 // loosenAll gives the clients more slack, or else every soft label. It returns false if none limits a committee any more.
 func (r *roster) loosenAll(sizes []int) (loosened bool) {
 	for _, key := range slices.Backward(r.softKeys()) {
-		if slices.ContainsFunc(sizes, func(size int) bool { return r.mostSharing(key, size) < size }) {
+		if r.limits(key, sizes) {
 			if r.slack[key]++; key == ClientKey {
 				return true
 			}
