@@ -18,7 +18,7 @@ The tests in `monitor/canstop_peers_test.go` use new fields, and were not run on
 
 ## Tests that changed
 
-A second reader (a model) read the first four, and found each as strict or stricter.
+A second reader (a model) read these, and found each as strict or stricter.
 
 | Test | Change |
 |---|---|
