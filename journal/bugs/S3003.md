@@ -14,6 +14,6 @@
 
 A member whose own clocks are all over a second ahead is heard in an epoch, and plans it, before a copy's clock has reached it. A tester (a model) showed that with 3.5 s, while the two seconds' credit still added to it: clocks-ahead-outlast-a-failover. To hold and plan an epoch only once the peers' clocks have reached it was not built.
 
-A peer before v0.5.0 cannot answer a hail. Its link stands in for a peer's answer, so a member that keeps its node notices a cut only once such links have timed out. At first that link stood in for a node too, and nothing was sent over one of v0.3.1. A tester (a model) saw both by reading.
+A peer before v0.5.0 cannot answer a hail. Its link stands in for the whole contact, so a cut is noticed only once each such link has been probed and has timed out. A tester (a model) saw that take 7 s. We let it stand for no node, and took that back: a member whose node was down for four slots, beside a dead member and two of an earlier release, then lost a whole epoch.
 
 **Test.** `TestFailoversThatTheOriginalsCannotNotice` has the first four, and is marked. The second and third are the control `quickFailover` of `model/absence`.

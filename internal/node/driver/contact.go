@@ -19,8 +19,8 @@ func (d *Driver) keepContact() {
 		return
 	}
 	now := d.clock.Now().Mono
-	if answer, atOnce := d.folder.Hail(d.committees(), now, widely); atOnce {
-		d.platform.After(0, func() { d.hearAnswer(now, answer) })
+	if d.folder.Hail(d.committees(), now, widely) {
+		d.platform.After(0, func() { d.hearAnswer(now, recovery.Enough) })
 	}
 }
 

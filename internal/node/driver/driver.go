@@ -68,10 +68,9 @@ type Folder struct {
 	RunsTwice func() bool
 	// TellsClocks says that HearPeerClock is called for each peer that links. Plans then wait for that.
 	TellsClocks bool
-	// Hail asks some members of the committees for an answer with a token, which goes to HearAnswer unless it is there at once.
-	// One is enough unless it asks widely.
+	// Hail asks some members of the committees for an answer with a token, which goes to HearAnswer. One is enough unless it asks widely.
 	// It must not wait, and may be nil: only a keeper then notices an absence.
-	Hail func(committees []*cluster.Committee, token time.Duration, widely bool) (_ recovery.Answer, atOnce bool)
+	Hail func(committees []*cluster.Committee, token time.Duration, widely bool) (needsNoAnswer bool)
 }
 
 // Driver is one process's driver.

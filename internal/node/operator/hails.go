@@ -47,8 +47,8 @@ func hailFrame(kind byte, token time.Duration) []byte {
 	return binary.BigEndian.AppendUint64([]byte{hailTag, kind}, uint64(token))
 }
 
-// hail is a driver.Folder.Hail. A release before v0.5.0 cannot answer, so its link must stand in for that, though not for a node.
-func (o *operator) hail(committees []*cluster.Committee, token time.Duration, widely bool) (_ recovery.Answer, atOnce bool) {
+// hail is a driver.Folder.Hail. A release before v0.5.0 cannot answer, so its link must stand in for that.
+func (o *operator) hail(committees []*cluster.Committee, token time.Duration, widely bool) (needsNoAnswer bool) {
 	isLinked := func(peer cluster.OperatorID) bool { return peer != o.record.ID && o.links.VersionOf(p2p.ID(peer)) > 0 }
 	for _, peer := range o.hailing.choose(committees, o.record.ID, isLinked, token, widely) {
 		if o.links.Knows(p2p.ID(peer), hailTag) {
@@ -56,13 +56,10 @@ func (o *operator) hail(committees []*cluster.Committee, token time.Duration, wi
 		} else if isLinked(peer) {
 			// It drops this frame. But a link that has been cut ends only once a frame has had no receipt.
 			o.links.Send(p2p.ID(peer), []byte{keeper.TokenTag})
-			atOnce = true
+			needsNoAnswer = true
 		}
 	}
-	if len(committees) == 0 {
-		return recovery.Enough, true
-	}
-	return recovery.OfQuorum, atOnce
+	return needsNoAnswer || len(committees) == 0
 }
 
 // choose returns the quickest peer and, for a wide hail or with no such peer, the other members of the next committee with a link.
