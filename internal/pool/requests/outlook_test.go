@@ -361,6 +361,13 @@ func TestAConsolidationWhoseSourceHasExitedInsteadRevivesNoTopUp(t *testing.T) {
 	}
 }
 
+func TestAnOldWithdrawalHidesNoUnsentTopUp(t *testing.T) {
+	topUp := Transfer{Kind: TopUp, Gwei: 300e9, Total: 430e9} // with an earlier one of 30 ETH, whose file is gone
+	if lacking := topUp.lacking(100e9, 500e9); lacking != topUp.Gwei {
+		t.Errorf("%d Gwei are to come", lacking)
+	}
+}
+
 func TestAnExitRequestNamesAWithdrawalThatWouldVoidIt(t *testing.T) {
 	c := compounding(100, 100)
 	c.keepUnsent([]unsentFile{{Path: "withdraw-1", Transfers: []Transfer{c.Stakes[0].transfer(Withdrawal, c.Stakes[0], 8e9)}}})

@@ -170,7 +170,7 @@ func (c *Chain) dropDone(files []unsentFile) (toCome map[*Transfer]uint64) {
 // such as a withdrawal's, so the stake is held against each case. Where two look alike, the top-up counts as unsent.
 func (t Transfer) lacking(stake, doubtful uint64) uint64 {
 	near, short := min(t.Gwei/2, slackGwei), t.Total-min(t.Total, stake)
-	lacksOnlyThose := short <= doubtful+near && (short > t.Gwei+near || doubtful+near < t.Gwei)
+	lacksOnlyThose := short <= doubtful+near && (doubtful+near < t.Gwei || short > t.Gwei+near && doubtful <= short+near)
 	if short <= near || lacksOnlyThose {
 		return 0
 	}
