@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/splitkey/splitkey/internal/core/recovery"
+	"github.com/splitkey/splitkey/internal/lab/known"
 	"github.com/splitkey/splitkey/internal/lab/virtual"
 )
 
@@ -146,4 +147,22 @@ func TestALateContactUnderAClockThatIsAheadClosesNoLaterSlot(t *testing.T) {
 	const scenario = `{slots: 24, slots_per_epoch: 8, events: [{at: 0, who: {ids: [4]}, do: kill},
 		{at: 3.5, for: 4, who: {ids: [1]}, do: clock, offset_ms: 3600000}, {at: 5.95, for: 0.3, who: {ids: [1]}, do: isolate}]}`
 	virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) { n.ExpectAllLanded(16, 24) })
+}
+
+// No copy runs in any of these.
+func TestALongerDelayAtAnEpochsStartCostsNoEpoch(t *testing.T) {
+	t.Parallel()
+	const dead = "{at: 0, who: {ids: [4]}, do: kill}, "
+	for name, events := range map[string]string{
+		"a slow start":   dead + "{at: 7, for: 1.5, who: {ids: [1]}, do: slow_disk, delay_ms: 1200}, {at: 7.7, for: 0.02, who: {ids: [1]}, do: kill}",
+		"two cut off":    "{at: 6.5, for: 1.8, who: {ids: [1, 2]}, do: isolate}",
+		"all nodes down": dead + "{at: 6.9, for: 1.3, who: {ids: [1, 2, 3]}, do: beacon_down}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			known.Bug(t, "M3520", `\d+ of the \d+ duties of slots 11 to 15 landed`)
+			scenario := "{slots: 16, slots_per_epoch: 8, slot_ms: 12000, ethereum_times: true, validators: 16, events: [" + events + "]}"
+			virtual.Run(t, virtual.Options{Scenario: scenario, Allow: mayMissDuties}, func(n *virtual.Network) { n.ExpectAllLanded(11, 16) })
+		})
+	}
 }

@@ -1,0 +1,3 @@
+from scenario import play
+
+play("slow-nodes", ("2300", "1700"))

@@ -1,0 +1,12 @@
+name: a-two-isolated
+validators: 32
+operators: 4
+slots: 32
+slot_ms: 12000
+slots_per_epoch: 8
+ethereum_times: true
+block_kb: 16
+committee_sizes: {4: 1}
+
+events:
+  - {at: 6.5, for: 1.8, who: {ids: [1,2]}, do: isolate}

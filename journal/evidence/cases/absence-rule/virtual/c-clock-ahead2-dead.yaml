@@ -1,0 +1,14 @@
+name: c-clock-ahead2-dead
+validators: 32
+operators: 4
+slots: 32
+slot_ms: 12000
+slots_per_epoch: 8
+ethereum_times: true
+block_kb: 16
+committee_sizes: {4: 1}
+
+events:
+  - {at: 0, who: {ids: [4]}, do: kill}
+  - {at: 3, who: {ids: [1]}, do: clock, offset_ms: 1500}
+  - {at: 7.85, for: 0.02, who: {ids: [2]}, do: kill}

@@ -1,0 +1,14 @@
+name: c-izar-blip-all
+validators: 32
+operators: 4
+slots: 32
+slot_ms: 12000
+slots_per_epoch: 8
+ethereum_times: true
+block_kb: 16
+committee_sizes: {4: 1}
+gloas_epoch: 0
+heze_epoch: 0
+izar_epoch: 1
+events:
+  - {at: 10.95, for: 0.25, who: all, do: isolate}

@@ -1,0 +1,14 @@
+name: d-restart-no-node-dead
+validators: 32
+operators: 4
+slots: 32
+slot_ms: 12000
+slots_per_epoch: 8
+ethereum_times: true
+block_kb: 16
+committee_sizes: {4: 1}
+
+events:
+  - {at: 0, who: {ids: [4]}, do: kill}
+  - {at: 7.2, for: 1.2, who: {ids: [1,2,3]}, do: beacon_down}
+  - {at: 7.4, for: 0.02, who: {ids: [1]}, do: kill}
