@@ -37,5 +37,5 @@ A second reader (a model) read these, and found that they demand the same refusa
 | `TestTheCheckCountsDepositsThatWait` | The simulated chain's own queue of deposits stands in for a proxy |
 | those of `pool/requests` that called `Consolidate`, `Exit`, `Forget` or `ChooseTarget` | They call `Settle` or `Chooser` too, as the command does. A pending consolidation is a validator, and no longer a sum. One message names the target, and the case of an exit has the target's own registration too |
 | those of `lab/virtual` that called `CheckNoSourcesStay` | They call `CheckExits` |
-| `TestAnswersFitTheOpenAPIDescription` | It tries one more route. No second reader has read that line |
+| `TestAnswersFitTheOpenAPIDescription` | It tries one more route |
 | the stand-ins for a beacon node in `pool/coordinator` and `lab/histories` | They answer the forecast's questions |
