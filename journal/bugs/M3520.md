@@ -10,4 +10,4 @@
 
 **Fix to try.** For a cut, none is known. A starting process could hail its peers while it opens its folder: to count that wait as free instead fails the model's control `waitIsFree`. To let 2f members stand in for a node over several slots would reopen [S3000](S3000.md) for a site that holds them.
 
-**Test.** Expected to fail: `TestALongerDelayAtAnEpochsStartCostsNoEpoch`.
+**Test.** Expected to fail: `TestALongerDelayAtAnEpochsStartCostsNoEpoch`. Its three cases pass on v0.4.0.
